@@ -16,6 +16,8 @@
     <module>kopra-storage</module>
     <module>kopra-server</module>
     <module>kopra-mail</module>
+    <module>kopra-mail-store</module>
+    <module>kopra-mail-server</module>
     <module>kopra-bench</module>
     <module>kopra-testkit</module>
     <module>kopra-cli</module>

@@ -6,6 +6,7 @@
   <description>Commands, local cluster and WAN proxy</description>
 
   <properties>
+    <mail-server.directory>${project.basedir}/../kopra-mail-server/target</mail-server.directory>
     <distribution.format>tar.gz</distribution.format>
     <distribution.name>kopra-${project.version}</distribution.name>
   </properties>
@@ -14,6 +15,12 @@
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-server</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-bench</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-testkit</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.kopra</groupId><artifactId>kopra-mail-store</artifactId><version>${project.version}</version></dependency>
+    <!-- Only orders the build: distribution.xml copies this module's jars to lib/mail-server/. -->
+    <dependency>
+      <groupId>io.kopra</groupId><artifactId>kopra-mail-server</artifactId><version>${project.version}</version><type>pom</type><scope>provided</scope>
+      <exclusions><exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion></exclusions>
+    </dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
     <dependency><groupId>com.google.code.gson</groupId><artifactId>gson</artifactId></dependency>
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><version>1.5.1</version><scope>test</scope></dependency>
@@ -49,6 +56,7 @@
       <id>quick</id>
       <activation><property><name>quick</name></property></activation>
       <properties>
+        <mail-server.directory>${project.basedir}/../kopra-mail-server/target/quick</mail-server.directory>
         <distribution.format>dir</distribution.format>
         <distribution.name>distribution</distribution.name>
       </properties>

@@ -59,6 +59,16 @@
       <outputDirectory>maven/io/kopra/kopra-client/${project.version}</outputDirectory>
       <includes><include>kopra-client-${project.version}*.jar</include></includes>
     </fileSet>
+    <!-- Only the mail server's class loader reads lib/mail-server/. -->
+    <fileSet>
+      <directory>${mail-server.directory}</directory>
+      <outputDirectory>lib/mail-server</outputDirectory>
+      <includes><include>kopra-mail-server-${project.version}.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>${mail-server.directory}/dependency</directory>
+      <outputDirectory>lib/mail-server</outputDirectory>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet><outputDirectory>lib</outputDirectory></dependencySet>

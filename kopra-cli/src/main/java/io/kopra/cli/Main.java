@@ -18,6 +18,7 @@ import io.kopra.cli.command.DeployCommand;
 import io.kopra.cli.command.GetCommand;
 import io.kopra.cli.command.GroupCommand;
 import io.kopra.cli.command.InitCommand;
+import io.kopra.cli.command.MailServerCommand;
 import io.kopra.cli.command.NodeCommand;
 import io.kopra.cli.command.PutCommand;
 import io.kopra.cli.command.ScanCommand;
@@ -59,6 +60,7 @@ public final class Main {
             DeadLetterCommand.class,
             StatusCommand.class,
             ConsoleCommand.class,
+            MailServerCommand.class,
             DeployCommand.class,
             CertCommand.class,
             StartCommand.class,

@@ -61,15 +61,17 @@ public final class DemoCommand implements KopraCommand {
         terminal.printProgress("Starting five sites, 30 to 90 ms apart, in " + directory);
         try (OwnedCluster owner = OwnedCluster.startCluster(directory, options);
                 ConsoleServer console = ConsoleServer.startServer(
-                        owner.getCluster().createDirectClientConfig(), null, CONSOLE_START_TIMEOUT)) {
+                        owner.getCluster().createDirectClientConfig(), null, CONSOLE_START_TIMEOUT);
+                DemoMailAccount mail = DemoMailAccount.startServer(owner.getCluster())) {
             terminal.printProgress("Console: " + console.getUri());
-            return runDemo(owner.getCluster(), console, runner, terminal);
+            terminal.printProgress(mail.describeAccount());
+            return runDemo(owner.getCluster(), formatInstructions(owner.getCluster(), console, mail), runner, terminal);
         } finally {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }
     }
 
-    private CommandResult runDemo(LocalCluster cluster, ConsoleServer console, BenchRunner runner, Terminal terminal)
+    private CommandResult runDemo(LocalCluster cluster, String instructions, BenchRunner runner, Terminal terminal)
             throws IOException, InterruptedException {
         terminal.printProgress("Each line is one second of mail traffic, with the latency at each site.");
         CommandResult result = BenchCommand.describeResult(
@@ -80,7 +82,7 @@ public final class DemoCommand implements KopraCommand {
             return result;
         }
         terminal.printLine(result.text());
-        terminal.printLine(formatInstructions(cluster, console));
+        terminal.printLine(instructions);
         try {
             new CountDownLatch(1).await();
         } catch (InterruptedException _) {
@@ -98,10 +100,11 @@ public final class DemoCommand implements KopraCommand {
         return options;
     }
 
-    private static String formatInstructions(LocalCluster cluster, ConsoleServer console) {
+    private static String formatInstructions(LocalCluster cluster, ConsoleServer console, DemoMailAccount mail) {
         return """
 
                 The cluster stays up until Ctrl-C, which deletes it. Its console is at %4$s
+                %5$s
                 To connect from another terminal:
 
                   export KOPRA_CONFIG=%2$s
@@ -113,6 +116,7 @@ public final class DemoCommand implements KopraCommand {
                         System.getenv().getOrDefault("KOPRA_LAUNCHER", "kopra"),
                         cluster.getClientConfigFile(),
                         cluster.getDirectory(),
-                        console.getUri());
+                        console.getUri(),
+                        mail.describeAccount());
     }
 }

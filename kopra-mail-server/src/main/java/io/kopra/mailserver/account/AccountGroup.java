@@ -1,0 +1,272 @@
+package io.kopra.mailserver.account;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.Key;
+import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
+import io.kopra.api.ReadTransaction;
+import io.kopra.api.ReadVersion;
+import io.kopra.api.StreamedValue;
+import io.kopra.api.Transaction;
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.WatchRequest;
+import io.kopra.client.CommitOutcome;
+import io.kopra.client.KopraClient;
+import io.kopra.client.Watch;
+import io.kopra.mailstore.AccountProcedure;
+import io.kopra.mailstore.Refusal;
+import io.kopra.mailstore.Tables;
+import io.kopra.mailstore.launch.MailServerOptions;
+import io.kopra.mailstore.proto.AccountCall;
+import io.kopra.mailstore.proto.AccountResult;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The group of an account, as one session reads and writes it.
+ *
+ * <p>Between {@link #beginCommand} and {@link #endCommand}, only the first read is a current read. Later ones are answered
+ * from what was prefetched, or by the nearest replica at that position or later, and fail if the group has been reset.
+ * Outside a command, every read is current, nothing is cached, and the methods are thread-safe.
+ */
+public final class AccountGroup implements ReadTransaction {
+    private final KopraClient client;
+    private final String groupId;
+    private final MailServerOptions.Storage storage;
+    private final RowCache cache = new RowCache();
+
+    private boolean isInCommand;
+
+    /** Of the command's first read or last procedure call. Null before those, and outside a command. */
+    private @Nullable ReadVersion version;
+
+    private List<Query> followUpQueries = List.of();
+    private boolean hasCommitted;
+    private boolean hasUnknownOutcome;
+    private @Nullable KopraException failure;
+
+    AccountGroup(KopraClient client, String owner, MailServerOptions.Storage storage) {
+        this.client = client;
+        this.groupId = storage.groupPrefix() + owner;
+        this.storage = storage;
+    }
+
+    void beginCommand() {
+        isInCommand = true;
+    }
+
+    void endCommand() {
+        isInCommand = false;
+        followUpQueries = List.of();
+        hasCommitted = false;
+        hasUnknownOutcome = false;
+        failure = null;
+        expireReads();
+    }
+
+    /** Makes the next read a current read. */
+    public void expireReads() {
+        version = null;
+        cache.clearResults();
+    }
+
+    public boolean hasCommitted() {
+        return hasCommitted;
+    }
+
+    boolean hasUnknownOutcome() {
+        return hasUnknownOutcome;
+    }
+
+    /** Returns the command's last failure other than a {@link Refusal}. */
+    @Nullable
+    KopraException getFailure() {
+        return failure;
+    }
+
+    /** The command's procedure calls also run {@code queries}, whose results are then cached. */
+    public void setFollowUpQueries(List<Query> queries) {
+        followUpQueries = queries;
+    }
+
+    /** Caches the results of {@code queries} with one request, unless all are cached. Outside a command, it does nothing. */
+    public void prefetchRows(List<Query> queries) {
+        if (isInCommand && !queries.stream().allMatch(this::isCached)) {
+            cache.addResults(queries, executeRead(queries));
+        }
+    }
+
+    boolean isCached(Query query) {
+        return cache.findResult(query) != null;
+    }
+
+    /** Commits {@code call}, or throws {@link KopraException}. */
+    AccountResult callProcedure(AccountCall.Builder call) {
+        ByteString argument = call.clone()
+                .setWallMillis(System.currentTimeMillis())
+                .setQuotaBytes(storage.quotaBytes())
+                .addAllFollowUpQueries(followUpQueries)
+                .build()
+                .toByteString();
+        CommitOutcome.Committed commit =
+                requireCommitted(client.callProcedure(groupId, AccountProcedure.NAME, argument, storage.timeout()));
+        if (commit.isResultErased()) {
+            throw Refusal.FOLDER_CHANGED.createException("The group " + groupId + " has been deleted");
+        }
+        AccountResult result = AccountProcedure.parseResult(commit.result());
+        if (isInCommand) {
+            version = new ReadVersion(commit.position(), commit.historyId(), result.getResetToken());
+            cache.addResults(followUpQueries, result.getFollowUpResultsList());
+        }
+        return result;
+    }
+
+    /** Commits an optimistic transaction, for rare changes that involve no UIDs. */
+    public void runTransaction(Consumer<Transaction> function) {
+        requireCommitted(client.runTransaction(groupId, storage.timeout(), function));
+    }
+
+    /** Runs {@code listener}, which must not block, after each commit that this command has not read. */
+    public Watch watchCommits(Runnable listener) {
+        WatchRequest request = WatchRequest.newBuilder()
+                .setAfterPosition(getPosition())
+                .setHistoryId(getHistoryId())
+                .setIsPositionsOnly(true)
+                .build();
+        return client.watchGroup(groupId, request, _ -> listener.run());
+    }
+
+    StreamedValue uploadValue(InputStream input) throws IOException {
+        return client.uploadValue(groupId, input, storage.timeout());
+    }
+
+    /** Deletes {@code upload} unless it is attached. If that fails, the upload expires. */
+    void discardUpload(StreamedValue upload) {
+        client.commitConditionalWrite(
+                groupId, StreamedValue.createUploadDeletion(upload.uploadId()), storage.timeout());
+    }
+
+    @Override
+    public String getGroupId() {
+        return groupId;
+    }
+
+    @Override
+    public long getPosition() {
+        return requireVersion().position();
+    }
+
+    @Override
+    public long getHistoryId() {
+        return requireVersion().historyId();
+    }
+
+    @Override
+    public long getResetToken() {
+        return requireVersion().resetToken();
+    }
+
+    @Override
+    public @Nullable ByteString getValue(Key key) {
+        return getValues(List.of(key)).getFirst();
+    }
+
+    /** Takes fewer than {@link Limits#MAX_QUERIES} keys. */
+    @Override
+    public List<@Nullable ByteString> getValues(List<Key> keys) {
+        List<@Nullable ByteString> values = new ArrayList<>();
+        for (QueryResult result : readResults(keys.stream()
+                .map(key -> Query.newBuilder().setGet(key.bytes()).build())
+                .toList())) {
+            values.add(result.hasValue() ? result.getValue() : null);
+        }
+        return values;
+    }
+
+    @Override
+    public QueryResult scanPage(Scan scan) {
+        return readResults(List.of(Query.newBuilder().setScan(scan).build())).getFirst();
+    }
+
+    private CommitOutcome.Committed requireCommitted(CommitOutcome outcome) {
+        if (isInCommand) {
+            hasUnknownOutcome |= outcome instanceof CommitOutcome.Unknown;
+            hasCommitted |= outcome instanceof CommitOutcome.Committed;
+            expireReads();
+        }
+        return recordFailure(outcome::requireCommitted);
+    }
+
+    private <T> T recordFailure(Supplier<T> call) {
+        try {
+            return call.get();
+        } catch (KopraException exception) {
+            if (isInCommand && exception.getError().getRefusalCode().isEmpty()) {
+                failure = exception;
+            }
+            throw exception;
+        }
+    }
+
+    private ReadVersion requireVersion() {
+        return Objects.requireNonNull(version, "No command has read the group");
+    }
+
+    private List<QueryResult> readResults(List<Query> queries) {
+        List<QueryResult> results = new ArrayList<>();
+        for (Query query : queries) {
+            QueryResult result = cache.findResult(query);
+            if (result == null) {
+                return executeRead(queries);
+            }
+            results.add(result);
+        }
+        return results;
+    }
+
+    private List<QueryResult> executeRead(List<Query> queries) {
+        if (version == null) {
+            return executeCurrentRead(queries);
+        }
+        ReadRequest.Builder request =
+                ReadRequest.newBuilder().setConsistency(Consistency.AT_LEAST).setPosition(version.position());
+        Response response = recordFailure(
+                () -> client.executeRead(groupId, request.addAllQueries(queries).build(), storage.timeout()));
+        if (response.getResetToken() != version.resetToken()) {
+            throw Refusal.FOLDER_CHANGED.createException("The group " + groupId + " was reset during the command");
+        }
+        return response.getResultsList();
+    }
+
+    /** Returns no row of a group that has been reset until its folders have a new UIDVALIDITY. */
+    private List<QueryResult> executeCurrentRead(List<Query> queries) {
+        Query accountQuery = Tables.ACCOUNT.createGetQuery();
+        ReadRequest request = ReadRequest.newBuilder()
+                .addAllQueries(queries)
+                .addQueries(accountQuery)
+                .build();
+        Response response = recordFailure(() -> client.executeRead(groupId, request, storage.timeout()));
+        QueryResult account = response.getResultsList().getLast();
+        if (account.hasValue()
+                && Tables.ACCOUNT.parseValue(account.getValue()).getResetToken() != response.getResetToken()) {
+            callProcedure(AccountCall.newBuilder());
+            return executeRead(queries);
+        }
+        if (isInCommand) {
+            version = new ReadVersion(response.getPosition(), response.getHistoryId(), response.getResetToken());
+            cache.addResults(List.of(accountQuery), List.of(account));
+        }
+        return response.getResultsList().subList(0, queries.size());
+    }
+}

@@ -1,0 +1,89 @@
+package io.kopra.mailserver.account;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.Query;
+import io.kopra.mailstore.Table;
+import io.kopra.mailstore.Tables;
+import io.kopra.mailstore.UidBlocks;
+import io.kopra.mailstore.proto.AccountCall;
+import io.kopra.mailstore.proto.AccountResult;
+import io.kopra.mailstore.proto.CopyMessages;
+import io.kopra.mailstore.proto.Folder;
+import io.kopra.mailstore.proto.FolderReference;
+import io.kopra.mailstore.proto.MessageChange;
+import io.kopra.mailstore.proto.StoreFlags;
+import io.kopra.mailstore.proto.StoredMessage;
+import io.kopra.mailstore.proto.UidInterval;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/** Reads and changes the message rows of an account. A change of many messages is one commit for each batch. */
+public record Messages(AccountGroup group) {
+    public static Query createRangeQuery(long folderId, UidInterval uids, int limit) {
+        return Table.createScanQuery(Tables.MESSAGES.createRange(folderId, uids.getFirst(), uids.getLast()), limit);
+    }
+
+    public Iterable<StoredMessage> iterateMessages(long folderId, UidInterval uids) {
+        return Tables.MESSAGES.iterateRows(
+                group, Tables.MESSAGES.createRange(folderId, uids.getFirst(), uids.getLast()));
+    }
+
+    public void storeFlags(
+            FolderReference folder, List<UidInterval> uids, StoreFlags store, Consumer<MessageChange> consumer) {
+        runBatches(AccountCall.newBuilder().setFolder(folder).setStoreFlags(store), uids, consumer);
+    }
+
+    public void expungeMessages(
+            FolderReference folder,
+            List<UidInterval> uids,
+            boolean requiresDeletedFlag,
+            Consumer<MessageChange> consumer) {
+        AccountCall.Builder call = AccountCall.newBuilder().setFolder(folder);
+        call.getExpungeMessagesBuilder().setRequiresDeletedFlag(requiresDeletedFlag);
+        runBatches(call, uids, consumer);
+    }
+
+    /** Returns the target folder. If a later batch of a copy is refused, the earlier copies are deleted, as RFC 3501 requires. */
+    public Folder copyMessages(
+            FolderReference source, List<UidInterval> uids, CopyMessages copy, Consumer<MessageChange> consumer) {
+        AccountCall.Builder call = AccountCall.newBuilder().setFolder(source).setCopyMessages(copy);
+        AccountResult firstBatch = group.callProcedure(call.addAllUids(uids));
+        Folder target = firstBatch.getFolder();
+        LongStream.Builder targetUids = LongStream.builder();
+        Consumer<MessageChange> recorder =
+                consumer.andThen(change -> targetUids.add(change.getAfter().getUid()));
+        firstBatch.getChangesList().forEach(recorder);
+        if (firstBatch.getNextUid() == 0) {
+            return target;
+        }
+        FolderReference targetReference = Folders.createReference(target);
+        call.getCopyMessagesBuilder().setTarget(targetReference);
+        // A copy into the source folder must not reach its own copies.
+        long lastUid = target.getId() == source.getId()
+                ? firstBatch.getChanges(0).getAfter().getUid() - 1
+                : UidBlocks.MAX_UID;
+        try {
+            runBatches(call, UidIntervals.clipIntervals(uids, firstBatch.getNextUid(), lastUid), recorder);
+            return target;
+        } catch (KopraException exception) {
+            if (!copy.getIsMove()) {
+                expungeMessages(
+                        targetReference,
+                        UidIntervals.collectUids(targetUids.build()),
+                        /* requiresDeletedFlag= */ false,
+                        _ -> {});
+            }
+            throw exception;
+        }
+    }
+
+    private void runBatches(AccountCall.Builder call, List<UidInterval> uids, Consumer<MessageChange> consumer) {
+        for (long nextUid = 1; nextUid != 0; ) {
+            AccountResult result = group.callProcedure(
+                    call.clearUids().addAllUids(UidIntervals.clipIntervals(uids, nextUid, UidBlocks.MAX_UID)));
+            result.getChangesList().forEach(consumer);
+            nextUid = result.getNextUid();
+        }
+    }
+}

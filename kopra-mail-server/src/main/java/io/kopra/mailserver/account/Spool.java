@@ -1,0 +1,104 @@
+package io.kopra.mailserver.account;
+
+import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import org.apache.commons.io.IOUtils;
+import org.apache.james.mailbox.model.Content;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bytes that are appended, and read any number of times. Beyond 1 MiB they go to a temporary file, which on Unix
+ * has no name, so that a crash leaves no mail on the server's disk.
+ */
+public final class Spool extends OutputStream implements Content {
+    private static final int MAX_MEMORY_BYTES = 1 << 20;
+
+    /** Starts with the bytes after those in {@link #file}. */
+    private byte[] memory = new byte[0];
+
+    private @Nullable FileChannel file;
+    private long fileBytes;
+    private int memoryBytes;
+
+    @Override
+    public long size() {
+        return fileBytes + memoryBytes;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+        write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+        memory = Bytes.ensureCapacity(memory, memoryBytes + length, Math.min(memoryBytes, MAX_MEMORY_BYTES / 4));
+        System.arraycopy(bytes, offset, memory, memoryBytes, length);
+        memoryBytes += length;
+        if (memoryBytes > MAX_MEMORY_BYTES) {
+            if (file == null) {
+                file = FileChannel.open(
+                        Files.createTempFile("kopra-mail-", ".tmp"),
+                        StandardOpenOption.READ,
+                        StandardOpenOption.WRITE,
+                        StandardOpenOption.DELETE_ON_CLOSE);
+            }
+            Channels.newOutputStream(file).write(memory, 0, memoryBytes);
+            fileBytes += memoryBytes;
+            memoryBytes = 0;
+        }
+    }
+
+    /** Returns a stream that needs no closing, and is valid until this spool is closed. */
+    @Override
+    public InputStream getInputStream() {
+        return openStream(() -> {});
+    }
+
+    /** At the end of the bytes, the stream runs {@code extender}, which may write more. */
+    InputStream openStream(Runnable extender) {
+        return new InputStream() {
+            private long position;
+
+            @Override
+            public int read() throws IOException {
+                byte[] bytes = readNBytes(1);
+                return bytes.length == 0 ? -1 : Byte.toUnsignedInt(bytes[0]);
+            }
+
+            @Override
+            public int read(byte[] bytes, int offset, int length) throws IOException {
+                if (position == size()) {
+                    extender.run();
+                }
+                if (position == size()) {
+                    return -1;
+                }
+                int byteCount = readBytes(ByteBuffer.wrap(bytes, offset, length), position);
+                position += byteCount;
+                return byteCount;
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        IOUtils.closeQuietly(file);
+    }
+
+    private int readBytes(ByteBuffer target, long position) throws IOException {
+        if (file != null && position < fileBytes) {
+            return file.read(target, position);
+        }
+        int byteCount = (int) Math.min(target.remaining(), size() - position);
+        target.put(memory, (int) (position - fileBytes), byteCount);
+        return byteCount;
+    }
+}

@@ -1,0 +1,91 @@
+package io.kopra.mailserver.imap;
+
+import io.kopra.mailserver.account.MailAccount;
+import io.kopra.mailserver.account.SessionAccounts;
+import io.kopra.mailserver.james.Conversions;
+import io.kopra.mailserver.net.Connection;
+import io.kopra.mailstore.proto.FolderPath;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.apache.james.imap.api.ImapConstants;
+import org.apache.james.imap.api.message.request.ImapRequest;
+import org.apache.james.imap.api.message.response.ImapResponseMessage;
+import org.apache.james.imap.api.message.response.StatusResponse;
+import org.apache.james.imap.api.process.ImapProcessor;
+import org.apache.james.imap.main.DeniedAccessOnSharedMailboxException;
+import org.apache.james.imap.main.PathConverter;
+import org.apache.james.imap.processor.EnableProcessor;
+import org.apache.james.mailbox.model.MailboxPath;
+import org.jspecify.annotations.Nullable;
+
+/** What the commands of one connection share. */
+record CommandContext(
+        Connection connection,
+        SocketSession session,
+        ResponseWriter writer,
+        SessionAccounts accounts,
+        ImapProcessor processor) {
+    /** Returns the empty string before authentication. */
+    String getUser() {
+        return Conversions.encodeOwner(session.getUserName());
+    }
+
+    MailAccount getOwnAccount() {
+        return accounts.getAccount(getUser());
+    }
+
+    MailboxPath parsePath(String mailboxName) {
+        return PathConverter.Factory.DEFAULT.forSession(session).buildFullPath(mailboxName);
+    }
+
+    /** Returns null unless {@code mailboxName} is a name in the user's own account. */
+    @Nullable
+    FolderPath findOwnPath(String mailboxName) {
+        try {
+            MailboxPath path = parsePath(mailboxName);
+            return path.belongsTo(session.getMailboxSession()) ? Conversions.encodePath(path) : null;
+        } catch (DeniedAccessOnSharedMailboxException | IllegalArgumentException _) {
+            return null;
+        }
+    }
+
+    boolean isCondstoreEnabled() {
+        return EnableProcessor.getEnabledCapabilities(session).contains(ImapConstants.SUPPORTS_CONDSTORE);
+    }
+
+    StatusResponse runJamesProcessor(ImapRequest request) {
+        return runJamesProcessor(request, UnaryOperator.identity());
+    }
+
+    /** Sends the untagged responses through {@code rewriter}, and returns the tagged one without sending it. */
+    StatusResponse runJamesProcessor(ImapRequest request, UnaryOperator<ImapResponseMessage> rewriter) {
+        List<StatusResponse> taggedResponses = new ArrayList<>();
+        ImapProcessor.Responder responder = new ImapProcessor.Responder() {
+            @Override
+            public void respond(ImapResponseMessage response) {
+                if (response instanceof StatusResponse status && status.getTag() != null) {
+                    taggedResponses.add(status);
+                } else {
+                    writer.respond(rewriter.apply(response));
+                }
+            }
+
+            @Override
+            public void flush() {
+                writer.flush();
+            }
+        };
+        processor.process(request, responder, session);
+        if (!taggedResponses.isEmpty()
+                && taggedResponses.getFirst().getServerResponseType() == StatusResponse.Type.OK) {
+            return taggedResponses.getFirst();
+        }
+        // James's response to a failure does not name the cause.
+        accounts.rethrowFailure();
+        // James answers nothing to a CREATE whose name is empty, or is created concurrently.
+        return taggedResponses.isEmpty()
+                ? Responses.createNo(request.getTag(), "CANNOT", "The command had no effect")
+                : taggedResponses.getFirst();
+    }
+}

@@ -1,0 +1,265 @@
+package io.kopra.mailserver.imap;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
+import io.kopra.api.proto.Query;
+import io.kopra.mailserver.account.AccountGroup;
+import io.kopra.mailserver.account.MailAccount;
+import io.kopra.mailserver.account.Messages;
+import io.kopra.mailserver.james.Conversions;
+import io.kopra.mailserver.james.KopraMailboxId;
+import io.kopra.mailstore.Refusal;
+import io.kopra.mailstore.Tables;
+import io.kopra.mailstore.UidBlocks;
+import io.kopra.mailstore.proto.Folder;
+import io.kopra.mailstore.proto.FolderPath;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.james.imap.api.ImapSessionState;
+import org.apache.james.imap.api.display.HumanReadableText;
+import org.apache.james.imap.api.message.request.ImapRequest;
+import org.apache.james.imap.api.message.response.StatusResponse;
+import org.apache.james.imap.main.DeniedAccessOnSharedMailboxException;
+import org.apache.james.imap.message.request.AbstractMailboxSelectionRequest;
+import org.apache.james.imap.message.request.AbstractMessageRangeRequest;
+import org.apache.james.imap.message.request.AppendRequest;
+import org.apache.james.imap.message.request.CloseRequest;
+import org.apache.james.imap.message.request.CreateRequest;
+import org.apache.james.imap.message.request.DeleteRequest;
+import org.apache.james.imap.message.request.ExamineRequest;
+import org.apache.james.imap.message.request.ExpungeRequest;
+import org.apache.james.imap.message.request.FetchRequest;
+import org.apache.james.imap.message.request.GetQuotaRootRequest;
+import org.apache.james.imap.message.request.IdleRequest;
+import org.apache.james.imap.message.request.ListRequest;
+import org.apache.james.imap.message.request.LogoutRequest;
+import org.apache.james.imap.message.request.LsubRequest;
+import org.apache.james.imap.message.request.MoveRequest;
+import org.apache.james.imap.message.request.RenameRequest;
+import org.apache.james.imap.message.request.ReplaceRequest;
+import org.apache.james.imap.message.request.SearchRequest;
+import org.apache.james.imap.message.request.StatusRequest;
+import org.apache.james.imap.message.request.StoreRequest;
+import org.apache.james.imap.message.request.SubscribeRequest;
+import org.apache.james.imap.message.request.UnselectRequest;
+import org.apache.james.imap.message.request.UnsubscribeRequest;
+import org.apache.james.imap.processor.base.SelectedMailboxImpl;
+import org.apache.james.mailbox.exception.MessageRangeException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a connection's commands. A command that reads prefetches its rows, and the selected folder's changes, with one
+ * request. A command that writes reads nothing first, and gets those changes with its commit.
+ */
+final class CommandExecutor {
+    private final CommandContext context;
+    private final SocketSession session;
+    private @Nullable SelectedFolder selected;
+
+    CommandExecutor(CommandContext context) {
+        this.context = context;
+        this.session = context.session();
+    }
+
+    void executeCommand(ImapRequest request) throws IOException {
+        context.accounts().beginCommand();
+        try {
+            if (session.getState() == ImapSessionState.NON_AUTHENTICATED
+                    || request instanceof LogoutRequest
+                    || !request.getCommand().validForState(session.getState())) {
+                context.processor().process(request, context.writer(), session);
+                return;
+            }
+            StatusResponse response = runCatchingFailures(request);
+            if (context.accounts().hasUnknownOutcome()) {
+                // NO would state that the command had no effect.
+                response = Responses.createBye("The outcome of the command is unknown");
+            }
+            context.writer().respond(response);
+            if (response.getServerResponseType() == StatusResponse.Type.BYE) {
+                session.enterState(ImapSessionState.LOGOUT, null);
+            }
+        } finally {
+            context.accounts().endCommand(context.getUser());
+        }
+    }
+
+    private StatusResponse runCatchingFailures(ImapRequest request) throws IOException {
+        try {
+            if (selected != null) {
+                selected.getAccount().group().setFollowUpQueries(selected.createQueries());
+            }
+            StatusResponse response =
+                    selected == null ? runAccountCommand(request) : runFolderCommand(request, selected);
+            if (session.getSelected() == null) {
+                selected = null;
+            }
+            if (selected != null) {
+                reportChanges(request, selected);
+            }
+            return response;
+        } catch (MessageRangeException _) {
+            return Responses.STATUS.taggedBad(
+                    request.getTag(), request.getCommand(), HumanReadableText.INVALID_MESSAGESET);
+        } catch (DeniedAccessOnSharedMailboxException _) {
+            return Responses.createNo(request.getTag(), "NONEXISTENT", "The namespace does not exist");
+        } catch (KopraException exception) {
+            return Refusal.FOLDER_CHANGED.isCauseOf(exception)
+                    ? Responses.createBye(exception.getError().getMessage())
+                    : Responses.describeFailure(request, exception);
+        }
+    }
+
+    private StatusResponse runFolderCommand(ImapRequest request, SelectedFolder folder)
+            throws IOException, MessageRangeException {
+        MessageCommands commands = new MessageCommands(context, folder);
+        return switch (request) {
+            case FetchRequest fetch -> new FetchCommand(context, folder, fetch).fetchMessages();
+            case UnselectRequest _ -> unselectFolder(request);
+            case CloseRequest _ -> {
+                if (!folder.isReadOnly()) {
+                    var _ = runFolderCommand(new ExpungeRequest(request.getTag(), null), folder);
+                }
+                yield unselectFolder(request);
+            }
+            case StoreRequest _, ExpungeRequest _, MoveRequest _
+            when folder.isReadOnly() ->
+                Responses.createNo(request.getTag(), "READ-ONLY", "The folder was opened with EXAMINE");
+            case StoreRequest store when folder.isOwnedByUser() -> commands.storeFlags(store);
+            case ExpungeRequest expunge when folder.isOwnedByUser() -> commands.expungeMessages(expunge);
+            case AbstractMessageRangeRequest copy when folder.isOwnedByUser() -> commands.copyMessages(copy);
+            case SearchRequest _ ->
+                runAfterPrefetch(
+                        request,
+                        List.of(
+                                Tables.UID_BLOCKS.createPrefixQuery(
+                                        folder.getReference().getId()),
+                                Messages.createRangeQuery(
+                                        folder.getReference().getId(), UidBlocks.ALL_UIDS, Limits.DEFAULT_PAGE_ROWS)));
+            default -> runAccountCommand(request);
+        };
+    }
+
+    private StatusResponse runAccountCommand(ImapRequest request) throws IOException {
+        return switch (request) {
+            case AbstractMailboxSelectionRequest select -> selectFolder(select);
+            case IdleRequest _ -> new IdleCommand(context).runUntilDone(request, selected);
+            case AppendRequest append
+            when context.findOwnPath(append.getMailboxName()) != null -> runSpeculatively(request);
+            case CreateRequest create
+            when context.findOwnPath(create.getMailboxName()) != null -> runSpeculatively(request);
+            case SubscribeRequest _, UnsubscribeRequest _ -> runSpeculatively(request);
+            case StatusRequest status -> runAfterPrefetch(request, predictFolderQueries(status.getMailboxName()));
+            case GetQuotaRootRequest quota -> runAfterPrefetch(request, predictFolderQueries(quota.getMailboxName()));
+            case RenameRequest rename
+            when isOwnFolderOtherThanInbox(rename.getExistingName())
+                    && isOwnFolderOtherThanInbox(rename.getNewName()) ->
+                new FolderCommands(context).renameFolder(rename);
+            case DeleteRequest delete
+            when isOwnFolderOtherThanInbox(delete.getMailboxName()) -> new FolderCommands(context).deleteFolder(delete);
+            case ListRequest _, LsubRequest _ ->
+                runAfterPrefetch(
+                        request,
+                        List.of(
+                                Tables.FOLDERS.createPrefixQuery(),
+                                Tables.SUBSCRIPTIONS.createPrefixQuery(),
+                                Tables.GRANTS.createPrefixQuery()));
+            case ReplaceRequest _ ->
+                Responses.STATUS.taggedBad(request.getTag(), null, HumanReadableText.UNKNOWN_COMMAND);
+            default -> runAfterPrefetch(request, List.of());
+        };
+    }
+
+    private StatusResponse runAfterPrefetch(ImapRequest request, List<Query> queries) {
+        List<Query> allQueries = new ArrayList<>(queries);
+        if (selected != null && selected.isOwnedByUser()) {
+            allQueries.addAll(selected.createQueries());
+        }
+        context.getOwnAccount().group().prefetchRows(allQueries);
+        if (selected != null) {
+            selected.synchronizeFolder();
+        }
+        return context.runJamesProcessor(request);
+    }
+
+    /** Runs {@code request} on the folders as the session last saw them, and again on the current ones if that had no effect. */
+    private StatusResponse runSpeculatively(ImapRequest request) {
+        MailAccount account = context.getOwnAccount();
+        account.folders().beginSpeculation();
+        StatusResponse response = context.runJamesProcessor(request);
+        account.folders().endSpeculation();
+        boolean isOverQuota = StatusResponse.ResponseCode.overQuota().equals(response.getResponseCode());
+        return account.group().hasCommitted() || isOverQuota ? response : context.runJamesProcessor(request);
+    }
+
+    private StatusResponse selectFolder(AbstractMailboxSelectionRequest request) {
+        var _ = unselectFolder(request);
+        FolderPath path = context.findOwnPath(request.getMailboxName());
+        Folder knownFolder =
+                path == null ? null : context.getOwnAccount().folders().getKnownFolder(path);
+        if (knownFolder != null) {
+            context.getOwnAccount()
+                    .group()
+                    .prefetchRows(List.of(
+                            Tables.FOLDERS.createGetQuery(knownFolder.getId()),
+                            Tables.UID_BLOCKS.createPrefixQuery(knownFolder.getId())));
+        }
+        try {
+            StatusResponse response = context.runJamesProcessor(request);
+            if (response.getServerResponseType() == StatusResponse.Type.OK
+                    && session.getSelected() instanceof SelectedMailboxImpl mailbox) {
+                KopraMailboxId id = (KopraMailboxId) mailbox.getMailboxId();
+                // The row that James found by its name, before it read the UIDs.
+                Folder folder = Objects.requireNonNull(context.accounts()
+                        .getAccount(id.owner())
+                        .folders()
+                        .getKnownFolder(Conversions.encodePath(context.parsePath(request.getMailboxName()))));
+                selected = new SelectedFolder(context, mailbox, folder, request instanceof ExamineRequest);
+            }
+            return response;
+        } finally {
+            if (selected == null) {
+                session.enterState(ImapSessionState.AUTHENTICATED, null);
+            }
+        }
+    }
+
+    private StatusResponse unselectFolder(ImapRequest request) {
+        selected = null;
+        session.enterState(ImapSessionState.AUTHENTICATED, null);
+        return Responses.createOk(request, null);
+    }
+
+    private boolean isOwnFolderOtherThanInbox(String mailboxName) {
+        return context.findOwnPath(mailboxName) != null
+                && !context.parsePath(mailboxName).isInbox();
+    }
+
+    private List<Query> predictFolderQueries(String mailboxName) {
+        FolderPath path = context.findOwnPath(mailboxName);
+        return path == null ? List.of() : context.getOwnAccount().folders().predictQueries(path);
+    }
+
+    private static void reportChanges(ImapRequest request, SelectedFolder folder) {
+        AccountGroup group = folder.getAccount().group();
+        if (folder.isBehindSentModSeq()) {
+            group.expireReads();
+        }
+        if (group.hasCommitted() || folder.isBehindSentModSeq()) {
+            try {
+                folder.synchronizeFolder();
+            } catch (KopraException _) {
+                // The client must learn that its command succeeded. The next command synchronizes again.
+            }
+        }
+        folder.reportChanges(
+                switch (request) {
+                    case FetchRequest fetch -> fetch.isUseUids();
+                    case StoreRequest store -> store.isUseUids();
+                    case SearchRequest search -> search.isUseUids();
+                    default -> true;
+                });
+    }
+}

@@ -1,0 +1,70 @@
+package io.kopra.mailserver.imap;
+
+import com.google.common.io.ByteStreams;
+import io.kopra.mailserver.net.Connection;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import org.apache.commons.io.function.IORunnable;
+import org.apache.james.imap.api.message.response.ImapResponseMessage;
+import org.apache.james.imap.api.process.ImapProcessor;
+import org.apache.james.imap.encode.ImapEncoder;
+import org.apache.james.imap.encode.ImapResponseWriter;
+import org.apache.james.imap.encode.base.ImapResponseComposerImpl;
+import org.apache.james.imap.encode.main.DefaultImapEncoderFactory;
+import org.apache.james.imap.message.Literal;
+
+/** Encodes responses into a connection. A slow reader blocks the writing thread. */
+final class ResponseWriter implements ImapProcessor.Responder, ImapResponseWriter {
+    private static final ImapEncoder ENCODER = new DefaultImapEncoderFactory().buildImapEncoder();
+
+    private final Connection connection;
+    private final ImapResponseComposerImpl composer = new ImapResponseComposerImpl(this);
+
+    ResponseWriter(Connection connection) {
+        this.connection = connection;
+    }
+
+    @Override
+    public void respond(ImapResponseMessage response) {
+        writeOrAbort(() -> ENCODER.encode(response, composer));
+    }
+
+    @Override
+    public void flush() {
+        writeOrAbort(() -> {
+            composer.flush();
+            connection.getOutput().flush();
+        });
+    }
+
+    @Override
+    public void write(byte[] bytes) throws IOException {
+        connection.getOutput().write(bytes);
+    }
+
+    @Override
+    public void write(Literal literal) throws IOException {
+        composer.flush();
+        try (InputStream input = literal.getInputStream()) {
+            long byteCount = ByteStreams.limit(input, literal.size()).transferTo(connection.getOutput());
+            if (byteCount != literal.size()) {
+                throw new EOFException("A literal of " + literal.size() + " bytes ended after " + byteCount);
+            }
+        }
+    }
+
+    /** Nothing may follow a partial response, because the client would take it for the rest. */
+    private void writeOrAbort(IORunnable write) {
+        try {
+            write.run();
+        } catch (IOException exception) {
+            connection.abortConnection();
+            throw new UncheckedIOException(exception);
+        } catch (RuntimeException | StackOverflowError exception) {
+            connection.abortConnection();
+            throw exception;
+        }
+    }
+}

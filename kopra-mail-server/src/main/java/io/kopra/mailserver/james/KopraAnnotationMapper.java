@@ -1,0 +1,88 @@
+package io.kopra.mailserver.james;
+
+import com.google.protobuf.StringValue;
+import io.kopra.mailserver.account.AccountGroup;
+import io.kopra.mailserver.account.SessionAccounts;
+import io.kopra.mailstore.Tables;
+import java.util.List;
+import java.util.Set;
+import org.apache.james.mailbox.model.MailboxAnnotation;
+import org.apache.james.mailbox.model.MailboxAnnotationKey;
+import org.apache.james.mailbox.model.MailboxId;
+import org.apache.james.mailbox.store.mail.AnnotationMapper;
+
+/** The folder annotations of RFC 5464. */
+record KopraAnnotationMapper(SessionAccounts accounts) implements AnnotationMapper {
+    @Override
+    public List<MailboxAnnotation> getAllAnnotations(MailboxId mailboxId) {
+        return Tables.ANNOTATIONS.readRows(getGroup(mailboxId), getFolderId(mailboxId)).entrySet().stream()
+                .map(row -> MailboxAnnotation.newInstance(
+                        new MailboxAnnotationKey(row.getKey().getString(2)),
+                        row.getValue().getValue()))
+                .toList();
+    }
+
+    @Override
+    public List<MailboxAnnotation> getAnnotationsByKeys(MailboxId mailboxId, Set<MailboxAnnotationKey> keys) {
+        return findAnnotations(mailboxId, keys, 0);
+    }
+
+    @Override
+    public List<MailboxAnnotation> getAnnotationsByKeysWithOneDepth(
+            MailboxId mailboxId, Set<MailboxAnnotationKey> keys) {
+        return findAnnotations(mailboxId, keys, 1);
+    }
+
+    @Override
+    public List<MailboxAnnotation> getAnnotationsByKeysWithAllDepth(
+            MailboxId mailboxId, Set<MailboxAnnotationKey> keys) {
+        return findAnnotations(mailboxId, keys, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public void deleteAnnotation(MailboxId mailboxId, MailboxAnnotationKey key) {
+        getGroup(mailboxId)
+                .runTransaction(transaction ->
+                        Tables.ANNOTATIONS.deleteRow(transaction, getFolderId(mailboxId), key.asString()));
+    }
+
+    @Override
+    public void insertAnnotation(MailboxId mailboxId, MailboxAnnotation annotation) {
+        String key = annotation.getKey().asString();
+        String value = annotation
+                .getValue()
+                .orElseThrow(() -> new IllegalArgumentException("annotation " + key + " has no value"));
+        getGroup(mailboxId)
+                .runTransaction(transaction ->
+                        Tables.ANNOTATIONS.putRow(transaction, StringValue.of(value), getFolderId(mailboxId), key));
+    }
+
+    @Override
+    public boolean exist(MailboxId mailboxId, MailboxAnnotation annotation) {
+        return !getAnnotationsByKeys(mailboxId, Set.of(annotation.getKey())).isEmpty();
+    }
+
+    @Override
+    public int countAnnotations(MailboxId mailboxId) {
+        return getAllAnnotations(mailboxId).size();
+    }
+
+    private List<MailboxAnnotation> findAnnotations(MailboxId mailboxId, Set<MailboxAnnotationKey> keys, int maxDepth) {
+        return getAllAnnotations(mailboxId).stream()
+                .filter(annotation -> keys.stream().anyMatch(key -> isDescendant(annotation.getKey(), key, maxDepth)))
+                .toList();
+    }
+
+    private static boolean isDescendant(MailboxAnnotationKey key, MailboxAnnotationKey ancestor, int maxDepth) {
+        return (key.asString() + "/").startsWith(ancestor.asString() + "/")
+                && key.countComponents() - ancestor.countComponents() <= maxDepth;
+    }
+
+    private AccountGroup getGroup(MailboxId mailboxId) {
+        return accounts.getAccount(((KopraMailboxId) mailboxId).owner()).group();
+    }
+
+    private static long getFolderId(MailboxId mailboxId) {
+        return ((KopraMailboxId) mailboxId).folderId();
+    }
+}

@@ -1,0 +1,186 @@
+package io.kopra.mailserver.james;
+
+import com.github.fge.lambdas.Throwing;
+import com.google.protobuf.Empty;
+import io.kopra.api.ReadTransaction;
+import io.kopra.mailserver.account.Folders;
+import io.kopra.mailserver.account.SessionAccounts;
+import io.kopra.mailstore.Refusal;
+import io.kopra.mailstore.Tables;
+import io.kopra.mailstore.proto.Folder;
+import io.kopra.mailstore.proto.FolderReference;
+import io.kopra.mailstore.proto.RenameFolder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.james.core.Username;
+import org.apache.james.mailbox.acl.ACLDiff;
+import org.apache.james.mailbox.exception.InsufficientRightsException;
+import org.apache.james.mailbox.exception.MailboxExistsException;
+import org.apache.james.mailbox.exception.MailboxNotFoundException;
+import org.apache.james.mailbox.model.Mailbox;
+import org.apache.james.mailbox.model.MailboxACL;
+import org.apache.james.mailbox.model.MailboxId;
+import org.apache.james.mailbox.model.MailboxPath;
+import org.apache.james.mailbox.model.UidValidity;
+import org.apache.james.mailbox.model.search.MailboxQuery;
+import org.apache.james.mailbox.store.mail.MailboxMapper;
+import reactor.core.publisher.Flux;
+import reactor.core.publisher.Mono;
+
+/** James's view of folders. {@code owners} supplies the addresses of all accounts. */
+record KopraMailboxMapper(SessionAccounts accounts, Supplier<Set<String>> owners) implements MailboxMapper {
+    /** Ignores James's random {@code uidValidity}: the account allocates increasing ones. */
+    @Override
+    public Mono<Mailbox> create(MailboxPath path, UidValidity uidValidity) {
+        return Failures.deferCall(() -> {
+            String owner = Conversions.encodeOwner(path.getUser());
+            Folders folders = accounts.getAccount(owner).folders();
+            if (folders.isAssumedToExist(Conversions.encodePath(path))) {
+                throw new MailboxExistsException(path.getName());
+            }
+            return Conversions.decodeMailbox(owner, folders.createFolder(Conversions.encodePath(path)));
+        });
+    }
+
+    @Override
+    public Mono<MailboxId> rename(Mailbox mailbox) {
+        KopraMailboxId id = Objects.requireNonNull(Conversions.getId(mailbox), "mailbox has no id");
+        return Failures.deferCall(() -> {
+            if (!id.owner().equals(Conversions.encodeOwner(mailbox.getUser()))) {
+                requireFolder(accounts.getAccount(id.owner()).group(), id);
+                throw new InsufficientRightsException(
+                        "A folder of " + id.owner() + " cannot be renamed into another account");
+            }
+            accounts.getAccount(id.owner())
+                    .folders()
+                    .renameFolder(
+                            FolderReference.newBuilder().setId(id.folderId()).build(),
+                            RenameFolder.newBuilder()
+                                    .setNewPath(Conversions.encodePath(mailbox.generateAssociatedPath()))
+                                    .build());
+            return id;
+        });
+    }
+
+    @Override
+    public Mono<Void> delete(Mailbox mailbox) {
+        return Failures.deferCall(
+                        () -> accounts.getAccount(Conversions.getId(mailbox).owner())
+                                .folders()
+                                .deleteFolder(Conversions.createReference(mailbox)))
+                .then();
+    }
+
+    @Override
+    public Mono<Mailbox> findMailboxByPath(MailboxPath path) {
+        String owner = Conversions.encodeOwner(path.getUser());
+        return Failures.deferCall(() -> Optional.ofNullable(
+                        accounts.getAccount(owner).folders().findFolder(Conversions.encodePath(path))))
+                .flatMap(Mono::justOrEmpty)
+                .map(folder -> Conversions.decodeMailbox(owner, folder));
+    }
+
+    @Override
+    public Mono<Mailbox> findMailboxById(MailboxId mailboxId) {
+        return mailboxId instanceof KopraMailboxId id
+                ? Failures.deferCall(() -> Conversions.decodeMailbox(
+                        id.owner(),
+                        requireFolder(accounts.getAccount(id.owner()).group(), id)))
+                : Mono.error(new MailboxNotFoundException(mailboxId));
+    }
+
+    @Override
+    public Flux<Mailbox> findNonPersonalMailboxes(Username user, MailboxACL.Right right) {
+        return Failures.deferCall(() -> Tables.GRANTS.readRows(
+                        accounts.getAccount(user.asString()).group()))
+                .flatMapIterable(Map::keySet)
+                .concatMap(key -> findMailboxById(new KopraMailboxId(key.getString(1), key.getLong(2)))
+                        .onErrorComplete(MailboxNotFoundException.class))
+                .filter(mailbox -> mailbox.getACL()
+                        .getEntries()
+                        .getOrDefault(MailboxACL.EntryKey.createUserEntryKey(user), MailboxACL.NO_RIGHTS)
+                        .contains(right));
+    }
+
+    @Override
+    public Flux<Mailbox> findMailboxWithPathLike(MailboxQuery.UserBound query) {
+        return listMailboxes(Conversions.encodeOwner(query.getFixedUser())).filter(query::matches);
+    }
+
+    @Override
+    public Mono<Boolean> hasChildren(Mailbox parent, char delimiter) {
+        return listMailboxes(Conversions.encodeOwner(parent.getUser()))
+                .any(child -> child.getNamespace().equals(parent.getNamespace())
+                        && child.getName().startsWith(parent.getName() + delimiter));
+    }
+
+    @Override
+    public Mono<ACLDiff> updateACL(Mailbox mailbox, MailboxACL.ACLCommand command) {
+        return changeAcl(
+                Conversions.getId(mailbox),
+                Set.of(command.getEntryKey()),
+                Throwing.function(acl -> acl.apply(command)));
+    }
+
+    @Override
+    public Mono<ACLDiff> setACL(Mailbox mailbox, MailboxACL newAcl) {
+        return changeAcl(Conversions.getId(mailbox), newAcl.getEntries().keySet(), _ -> newAcl);
+    }
+
+    @Override
+    public Flux<Mailbox> list() {
+        return Flux.fromIterable(owners.get()).concatMap(this::listMailboxes);
+    }
+
+    static Folder requireFolder(ReadTransaction transaction, KopraMailboxId id) {
+        Folder folder = Tables.FOLDERS.getRow(transaction, id.folderId());
+        if (folder == null) {
+            throw Refusal.FOLDER_CHANGED.createException("Folder " + id.folderId() + " does not exist");
+        }
+        return folder;
+    }
+
+    /** Commits the grantees' rows first, so that a failure leaves no right that its grantee cannot list. */
+    private Mono<ACLDiff> changeAcl(
+            KopraMailboxId id, Set<MailboxACL.EntryKey> grantees, Function<MailboxACL, MailboxACL> change) {
+        return Failures.deferCall(() -> {
+            grantees.stream()
+                    .map(grantee -> grantee.getName().toLowerCase(Locale.ROOT))
+                    .filter(owners.get()::contains)
+                    .forEach(grantee -> accounts.getAccount(grantee)
+                            .group()
+                            .runTransaction(transaction -> Tables.GRANTS.putRow(
+                                    transaction, Empty.getDefaultInstance(), id.owner(), id.folderId())));
+            List<ACLDiff> attempts = new ArrayList<>();
+            accounts.getAccount(id.owner()).group().runTransaction(transaction -> {
+                Folder folder = requireFolder(transaction, id);
+                MailboxACL oldAcl = Conversions.decodeAcl(folder);
+                MailboxACL newAcl = change.apply(oldAcl);
+                Tables.FOLDERS.putRow(
+                        transaction,
+                        folder.toBuilder()
+                                .clearAcl()
+                                .putAllAcl(Conversions.encodeAcl(newAcl))
+                                .build(),
+                        id.folderId());
+                attempts.add(ACLDiff.computeDiff(oldAcl, newAcl));
+            });
+            // Ends the session's speculation on folders without an ACL.
+            accounts.getAccount(id.owner()).folders().listFolders();
+            return attempts.getLast();
+        });
+    }
+
+    private Flux<Mailbox> listMailboxes(String owner) {
+        return Failures.deferCall(() -> accounts.getAccount(owner).folders().listFolders())
+                .flatMapIterable(Function.identity())
+                .map(folder -> Conversions.decodeMailbox(owner, folder));
+    }
+}

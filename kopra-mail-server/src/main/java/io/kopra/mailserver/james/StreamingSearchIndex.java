@@ -1,0 +1,102 @@
+package io.kopra.mailserver.james;
+
+import com.github.fge.lambdas.Throwing;
+import com.google.protobuf.ByteString;
+import io.kopra.mailstore.proto.UidBlock;
+import jakarta.mail.Flags;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.james.mailbox.MailboxSession;
+import org.apache.james.mailbox.MessageUid;
+import org.apache.james.mailbox.model.Mailbox;
+import org.apache.james.mailbox.model.MessageRange;
+import org.apache.james.mailbox.model.SearchQuery;
+import org.apache.james.mailbox.store.extractor.DefaultTextExtractor;
+import org.apache.james.mailbox.store.mail.MessageMapper;
+import org.apache.james.mailbox.store.mail.model.MailboxMessage;
+import org.apache.james.mailbox.store.search.MessageSearches;
+import org.apache.james.mailbox.store.search.SimpleMessageSearchIndex;
+import org.jspecify.annotations.Nullable;
+import reactor.core.publisher.Flux;
+
+/**
+ * Searches a folder one batch of messages at a time. The superclass keeps the whole folder in memory, and reads neither
+ * headers nor other UIDs if a UID criterion occurs anywhere in the query.
+ */
+final class StreamingSearchIndex extends SimpleMessageSearchIndex {
+    private final KopraMapperFactory mappers;
+
+    StreamingSearchIndex(KopraMapperFactory mappers) {
+        super(mappers, mappers, new DefaultTextExtractor(), null);
+        this.mappers = mappers;
+    }
+
+    /** Returns the matches in UID order, which is the only order that IMAP's SEARCH requests. */
+    @Override
+    public Flux<MessageUid> search(MailboxSession session, Mailbox mailbox, SearchQuery query) {
+        List<SearchQuery.Criterion> conjuncts = query.getCriteria().stream()
+                .flatMap(StreamingSearchIndex::streamConjuncts)
+                .toList();
+        MessageSearches matcher =
+                new MessageSearches(Collections.emptyIterator(), query, new DefaultTextExtractor(), null, session);
+        KopraMessageMapper mapper = mappers.createMessageMapper(session);
+        Function<UidBlock, ByteString> bitmap = conjuncts.size() == 1 ? findBitmap(conjuncts.getFirst()) : null;
+        if (bitmap != null) {
+            return Flux.fromStream(() -> mapper.streamUids(mailbox, MessageRange.all(), bitmap));
+        }
+        SearchQuery.Criterion criterion = SearchQuery.and(conjuncts);
+        return mapper.findInMailboxReactive(
+                        mailbox, computeUidSpan(conjuncts), computeFetchType(criterion), MessageMapper.UNLIMITED)
+                .filter(Throwing.<MailboxMessage>predicate(
+                                message -> matcher.isMatch(criterion, message, query.getRecentMessageUids()))
+                        .sneakyThrow())
+                .map(MailboxMessage::getUid);
+    }
+
+    private static Stream<SearchQuery.Criterion> streamConjuncts(SearchQuery.Criterion criterion) {
+        return criterion instanceof SearchQuery.ConjunctionCriterion conjunction
+                        && conjunction.getType() == SearchQuery.Conjunction.AND
+                ? conjunction.getCriteria().stream().flatMap(StreamingSearchIndex::streamConjuncts)
+                : Stream.of(criterion);
+    }
+
+    private static @Nullable Function<UidBlock, ByteString> findBitmap(SearchQuery.Criterion criterion) {
+        if (criterion instanceof SearchQuery.AllCriterion) {
+            return UidBlock::getPresent;
+        }
+        if (criterion.equals(SearchQuery.flagIsUnSet(Flags.Flag.SEEN))) {
+            return UidBlock::getUnseen;
+        }
+        return criterion.equals(SearchQuery.flagIsSet(Flags.Flag.DELETED)) ? UidBlock::getDeleted : null;
+    }
+
+    private static MessageRange computeUidSpan(List<SearchQuery.Criterion> conjuncts) {
+        for (SearchQuery.Criterion conjunct : conjuncts) {
+            if (conjunct instanceof SearchQuery.UidCriterion uids
+                    && uids.getOperator().getRange().length > 0) {
+                List<MessageUid> bounds = Stream.of(uids.getOperator().getRange())
+                        .flatMap(range -> Stream.of(range.getLowValue(), range.getHighValue()))
+                        .toList();
+                return MessageRange.range(Collections.min(bounds), Collections.max(bounds));
+            }
+        }
+        return MessageRange.all();
+    }
+
+    private static MessageMapper.FetchType computeFetchType(SearchQuery.Criterion criterion) {
+        return switch (criterion) {
+            case SearchQuery.ConjunctionCriterion conjunction ->
+                conjunction.getCriteria().stream()
+                        .map(StreamingSearchIndex::computeFetchType)
+                        .max(Comparator.naturalOrder())
+                        .orElse(MessageMapper.FetchType.METADATA);
+            case SearchQuery.TextCriterion _ -> MessageMapper.FetchType.FULL;
+            case SearchQuery.HeaderCriterion _, SearchQuery.SubjectCriterion _, SearchQuery.MimeMessageIDCriterion _ ->
+                MessageMapper.FetchType.HEADERS;
+            default -> MessageMapper.FetchType.METADATA;
+        };
+    }
+}

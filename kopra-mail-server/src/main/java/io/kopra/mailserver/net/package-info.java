@@ -1,0 +1,2 @@
+/** Blocking sockets with TLS. */
+package io.kopra.mailserver.net;

@@ -1,0 +1,99 @@
+package io.kopra.mailserver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.Row;
+import io.kopra.client.CommitOutcome;
+import io.kopra.mailstore.AccountProcedure;
+import io.kopra.mailstore.Tables;
+import io.kopra.mailstore.proto.AccountCall;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LmtpTest extends ServerFixture {
+    @Test
+    void storesARetryOnceOnAnyServer() throws IOException {
+        String large = createLargeMessage("large", 1 << 20);
+        deliverMessages("small");
+        assertThat(deliverMessage(otherServer, large)).startsWith("250");
+        List<Row> rows = readAliceRows();
+
+        assertThat(deliverMessage(server, createMessage("small"))).startsWith("250");
+        assertThat(deliverMessage(server, large)).startsWith("250");
+
+        assertThat(readAliceRows()).isEqualTo(rows);
+        assertThat(selectInbox(server, ALICE).requireOk("FETCH 2 BODY[]")).contains(large);
+    }
+
+    @Test
+    void storesMessagesThatOnlyResembleARetry() throws IOException {
+        for (String message : List.of(
+                "Subject: no id\r\n\r\n",
+                "Subject: no id\r\n\r\n",
+                createMessage("a"),
+                createMessage("a") + "More\r\n")) {
+            assertThat(deliverMessage(server, message)).startsWith("250");
+        }
+        assertThat(readAliceGroup(Tables::getAccount).getMessageCount()).isEqualTo(4);
+    }
+
+    @Test
+    void forgetsADigestAfterSevenDays() {
+        AccountCall.Builder call = AccountCall.newBuilder();
+        call.getFolderBuilder().getPathBuilder().setName("INBOX");
+        call.getAppendMessageBuilder().setNewFolderId(1).setDeliveryDigest(ByteString.copyFromUtf8("digest"));
+
+        IntStream storedCounts = IntStream.of(100, 99, 107, 108).map(day -> {
+            ByteString argument =
+                    call.setWallMillis(TimeUnit.DAYS.toMillis(day)).build().toByteString();
+            CommitOutcome outcome =
+                    TestStore.CLIENT.callProcedure(aliceGroupId, AccountProcedure.NAME, argument, TestStore.TIMEOUT);
+            return AccountProcedure.parseResult(outcome.requireCommitted().result())
+                    .getChangesCount();
+        });
+
+        assertThat(storedCounts).containsExactly(1, 0, 0, 1);
+        assertThat(readAliceGroup(Tables.DELIVERIES::readRows).keySet()).hasSize(1);
+    }
+
+    @Test
+    void keepsEveryByte() throws IOException {
+        String message = createMessage("a") + ".\r\n..two\r\nbare\n.\r\nbare\n.\n\u00e9\u00ff\0\r\n" + "x".repeat(8_191)
+                + "\r\n.\r\n" + ".".repeat(20_000) + "\r\n";
+        assertThat(deliverMessage(server, message)).startsWith("250");
+
+        assertThat(selectInbox(server, ALICE).requireOk("FETCH 1 BODY.PEEK[]"))
+                .contains("{" + message.length() + "}" + message);
+    }
+
+    @Test
+    void answersForEachRecipientAndAcceptsARetryOnceThereIsQuota() throws IOException {
+        TestClient imap = selectInbox(server, ALICE);
+        assertThat(imap.appendMessage("INBOX (\\Deleted)", "\r\n" + "x".repeat(QUOTA_BYTES - 10)))
+                .contains("t OK");
+        TestClient client = openClient(server, "lmtp");
+        assertThat(client.runLmtp("LHLO test")).contains("SIZE 104857600");
+        assertThat(client.runLmtp("MAIL FROM:<sender@example.org> SIZE=104857601"))
+                .startsWith("552");
+        assertThat(client.runLmtp("MAIL FROM:<sender@example.org> BODY=8BITMIME"))
+                .startsWith("250");
+        assertThat(client.runLmtp("RCPT TO:<nobody@example.com>")).startsWith("550");
+        assertThat(client.runLmtp("DATA")).startsWith("503");
+        client.runLmtp("RCPT TO:<" + ALICE + ">");
+        client.runLmtp("RCPT TO:<Bob+lists@Example.com>");
+        client.runLmtp("DATA");
+
+        assertThat(client.runLmtp(createMessage("a") + ".")).startsWith("452 4.2.2");
+        assertThat(client.readLine()).startsWith("250");
+        assertThat(client.runLmtp("QUIT")).startsWith("221");
+        assertThat(selectInbox(server, BOB).requireOk("FETCH 1 BODY[]")).contains(createMessage("a"));
+
+        imap.requireOk("EXPUNGE");
+        deliverMessages("a");
+        assertThat(imap.requireOk("UID FETCH 2 BODY[]")).contains(createMessage("a"), "\\Seen");
+    }
+}

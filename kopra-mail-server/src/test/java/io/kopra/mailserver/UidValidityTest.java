@@ -1,0 +1,133 @@
+package io.kopra.mailserver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.ReadTransaction;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.RestoreChunk;
+import io.kopra.api.proto.Row;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UidValidityTest extends ServerFixture {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UID FETCH 2 BODY[]",
+                "UID STORE 2 +FLAGS (\\Deleted)",
+                "UID MOVE 2 INBOX",
+                "UID COPY 2 INBOX",
+                "UID EXPUNGE 2",
+                "UID SEARCH ALL",
+                "NOOP",
+                "CLOSE",
+                "IDLE"
+            })
+    void restoreEndsASessionBeforeItUsesAReusedUid(String command) throws IOException {
+        deliverMessages("kept");
+        List<Row> backup = readAliceRows();
+        deliverMessages("lost");
+        TestClient client = selectInbox(server, ALICE);
+        restoreRows(backup);
+        deliverMessages("new");
+
+        assertThat(client.runImap(command)).contains("* BYE").doesNotContain("FETCH", "t OK");
+        assertThat(selectInbox(server, ALICE).requireOk("UID FETCH 2:* (FLAGS BODY.PEEK[])"))
+                .contains("FLAGS ()", "UID 2", createMessage("new"))
+                .doesNotContain("UID 3");
+    }
+
+    @Test
+    void restoreEndsIdle() throws IOException {
+        TestClient client = selectInbox(server, ALICE);
+        List<Row> backup = readAliceRows();
+        client.sendText("t IDLE\r\n");
+        deliverMessages("lost");
+        client.readThrough("\\* 1 EXISTS");
+
+        restoreRows(backup);
+
+        assertThat(client.readLine()).startsWith("* BYE");
+    }
+
+    @Test
+    void eachRestoreExceedsEveryUndoneUidValidity() throws IOException {
+        TestClient client = selectInbox(server, ALICE);
+        client.requireOk("CLOSE");
+        List<Row> backup = readAliceRows();
+        // These values run ahead of the clock.
+        for (int index = 0; index < 50; index++) {
+            client.requireOk("CREATE f" + index);
+        }
+        long previous = readUidValidity(client, "f49");
+        for (int restoreCount = 0; restoreCount < 3; restoreCount++) {
+            restoreRows(backup);
+            long current = readUidValidity(client, "INBOX");
+            assertThat(current).isGreaterThan(previous).isEqualTo(readUidValidity(client, "INBOX"));
+            previous = current;
+        }
+    }
+
+    @Test
+    void appendAfterARestoreReturnsTheNewUidValidity() throws IOException {
+        TestClient client = selectInbox(server, ALICE);
+        client.requireOk("CLOSE");
+        long previous = readUidValidity(client, "INBOX");
+        restoreRows(readAliceRows());
+
+        assertThat(parseNumber(client.appendMessage("INBOX", createMessage("a")), "APPENDUID"))
+                .isGreaterThan(previous)
+                .isEqualTo(readUidValidity(client, "INBOX"));
+    }
+
+    @Test
+    void reusedNameGetsAHigherUidValidity() throws IOException {
+        TestClient client = selectInbox(server, ALICE);
+        client.requireOk("CREATE Older");
+        client.requireOk("CREATE Work");
+        long original = readUidValidity(client, "Work");
+        client.requireOk("RENAME Work Archive");
+        assertThat(readUidValidity(client, "Archive")).isEqualTo(original);
+
+        client.requireOk("RENAME Older Work");
+        long renamed = readUidValidity(client, "Work");
+        client.requireOk("DELETE Work");
+        client.requireOk("CREATE Work");
+
+        assertThat(renamed).isStrictlyBetween(original, readUidValidity(client, "Work"));
+    }
+
+    @Test
+    void deliveryThatARestoreUndidIsStoredAgain() throws IOException {
+        deliverMessages("kept");
+        List<Row> backup = readAliceRows();
+        deliverMessages("lost");
+        restoreRows(backup);
+
+        deliverMessages("kept", "lost");
+
+        assertThat(selectInbox(server, ALICE).requireOk("FETCH 1:* BODY.PEEK[]"))
+                .containsOnlyOnce("Subject: kept")
+                .containsOnlyOnce("Subject: lost");
+    }
+
+    private void restoreRows(List<Row> rows) {
+        RestoreChunk.Builder chunk = RestoreChunk.newBuilder()
+                .setRestoreId(readAliceGroup(ReadTransaction::getPosition))
+                .addAllRows(rows)
+                .setIsLast(true);
+        TestStore.CLIENT
+                .executeCommit(
+                        aliceGroupId,
+                        CommitRequest.newBuilder().setRestoreChunk(chunk).build(),
+                        TestStore.TIMEOUT)
+                .requireCommitted();
+    }
+
+    private static long readUidValidity(TestClient client, String folder) throws IOException {
+        return parseNumber(client.requireOk("STATUS " + folder + " (UIDVALIDITY)"), "UIDVALIDITY");
+    }
+}

@@ -1,0 +1,215 @@
+package io.kopra.mailstore;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.protobuf.ByteString;
+import io.kopra.api.Key;
+import io.kopra.api.Limits;
+import io.kopra.api.Transaction;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.mailstore.proto.AccountCall;
+import io.kopra.mailstore.proto.AccountResult;
+import io.kopra.mailstore.proto.AppendMessage;
+import io.kopra.mailstore.proto.CopyMessages;
+import io.kopra.mailstore.proto.Folder;
+import io.kopra.mailstore.proto.FolderPath;
+import io.kopra.mailstore.proto.FolderReference;
+import io.kopra.mailstore.proto.MessageChange;
+import io.kopra.mailstore.proto.RenameFolder;
+import io.kopra.mailstore.proto.StoreFlags;
+import io.kopra.mailstore.proto.StoredMessage;
+import io.kopra.mailstore.proto.UidBlock;
+import io.kopra.mailstore.proto.UidInterval;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** One run of {@link AccountProcedure}. */
+final class AccountAction {
+    /** Keeps a call far below a node's default {@code procedure_timeout_millis}. */
+    static final int MAX_BATCH_MESSAGES = 1_000;
+
+    /** With the folder row, the changes of a batch fit in {@link Limits#MAX_RESULT_BYTES}. */
+    private static final int MAX_BATCH_BYTES = Limits.MAX_RESULT_BYTES / 2;
+
+    private final Transaction transaction;
+    private final AccountCall call;
+    private final AccountUpdate account;
+    private final AccountResult.Builder result = AccountResult.newBuilder();
+
+    AccountAction(Transaction transaction, AccountCall call) {
+        this.transaction = transaction;
+        this.call = call;
+        this.account = new AccountUpdate(transaction, call.getWallMillis());
+    }
+
+    AccountResult runAction() {
+        account.renewUidValidityAfterReset();
+        switch (call.getActionCase()) {
+            case CREATES_FOLDER ->
+                result.setFolder(account.createFolder(
+                                call.getFolder().getId(), call.getFolder().getPath())
+                        .getFolder());
+            case RENAME_FOLDER -> updateFolder(folder -> renameFolder(folder, call.getRenameFolder()));
+            case DELETES_FOLDER -> deleteFolder(account.openFolder(call.getFolder()));
+            case APPEND_MESSAGE -> appendMessage(call.getAppendMessage());
+            case STORE_FLAGS -> updateFolder(folder -> storeFlags(folder, call.getStoreFlags()));
+            case COPY_MESSAGES -> copyMessages(account.openFolder(call.getFolder()), call.getCopyMessages());
+            case EXPUNGE_MESSAGES ->
+                updateFolder(folder -> expungeMessages(
+                        folder,
+                        call.getUidsList(),
+                        call.getExpungeMessages().getRequiresDeletedFlag()
+                                ? UidBlock::getDeleted
+                                : UidBlock::getPresent));
+            case ACTION_NOT_SET -> {}
+        }
+        account.checkQuota(call.getQuotaBytes());
+        account.flushRows();
+        result.setResetToken(transaction.getResetToken());
+        if (result.getNextUid() == 0) {
+            runFollowUpQueries();
+        }
+        return result.build();
+    }
+
+    private void updateFolder(Consumer<FolderUpdate> action) {
+        FolderUpdate folder = account.openFolder(call.getFolder());
+        action.accept(folder);
+        result.setFolder(folder.getFolder());
+    }
+
+    private void renameFolder(FolderUpdate folder, RenameFolder rename) {
+        FolderPath oldPath = folder.getFolder().getPath();
+        account.renameFolder(folder, rename.getNewPath());
+        if (rename.getChildDelimiter().isEmpty()) {
+            return;
+        }
+        // Shorter names go first, because a folder that moves up can take the old name of its parent.
+        List<Folder> children = Tables.FOLDERS.readRows(transaction).values().stream()
+                .filter(child -> child.getPath().getNamespace().equals(oldPath.getNamespace())
+                        && child.getPath().getName().startsWith(oldPath.getName() + rename.getChildDelimiter()))
+                .sorted(Comparator.comparingInt(
+                        child -> child.getPath().getName().length()))
+                .toList();
+        for (Folder child : children) {
+            String newName = rename.getNewPath().getName()
+                    + child.getPath().getName().substring(oldPath.getName().length());
+            account.renameFolder(
+                    account.openFolder(
+                            FolderReference.newBuilder().setId(child.getId()).build()),
+                    rename.getNewPath().toBuilder().setName(newName).build());
+        }
+    }
+
+    private void deleteFolder(FolderUpdate folder) {
+        expungeMessages(folder, List.of(UidBlocks.ALL_UIDS), UidBlock::getPresent);
+        result.clearChanges().setFolder(folder.getFolder());
+        if (result.getNextUid() == 0) {
+            account.deleteEmptyFolder(folder.getFolder());
+        }
+    }
+
+    private void appendMessage(AppendMessage append) {
+        ByteString digest = append.getDeliveryDigest();
+        if (!digest.isEmpty()
+                && !Deliveries.recordDelivery(transaction, account.getAccount(), digest, call.getWallMillis())) {
+            return;
+        }
+        FolderPath path = call.getFolder().getPath();
+        if (append.getNewFolderId() != 0
+                && Tables.getFolderName(transaction, path).getFolderId() == 0) {
+            account.createFolder(append.getNewFolderId(), path);
+        }
+        updateFolder(folder -> {
+            StoredMessage message = append.getMessage().toBuilder()
+                    .setContentId(Contents.addContent(transaction, append))
+                    .setIsStreamed(append.hasStreamedTail())
+                    .build();
+            result.addChangesBuilder().setAfter(folder.addMessage(message, call.getWallMillis()));
+        });
+    }
+
+    private void storeFlags(FolderUpdate folder, StoreFlags store) {
+        changeBatch(folder, call.getUidsList(), UidBlock::getPresent, change -> {
+            if (!store.hasUnchangedSince() || change.getBefore().getModSeq() <= store.getUnchangedSince()) {
+                change.setAfter(folder.storeFlags(change.getBefore(), store));
+            }
+        });
+    }
+
+    private void copyMessages(FolderUpdate source, CopyMessages copy) {
+        FolderUpdate target = account.openFolder(copy.getTarget());
+        changeBatch(source, call.getUidsList(), UidBlock::getPresent, change -> {
+            change.setAfter(target.addMessage(change.getBefore(), call.getWallMillis()));
+            if (copy.getIsMove()) {
+                source.removeMessage(change.getBefore());
+            } else {
+                Contents.addReferences(transaction, change.getBefore(), 1);
+            }
+        });
+        result.setFolder(target.getFolder());
+    }
+
+    private void expungeMessages(FolderUpdate folder, List<UidInterval> uids, Function<UidBlock, ByteString> bitmap) {
+        changeBatch(folder, uids, bitmap, change -> {
+            folder.removeMessage(change.getBefore());
+            Contents.addReferences(transaction, change.getBefore(), -1);
+        });
+    }
+
+    /** Passes {@code action} a change with {@code before} for each of the first messages in {@code uids} and {@code bitmap}. */
+    private void changeBatch(
+            FolderUpdate folder,
+            List<UidInterval> uids,
+            Function<UidBlock, ByteString> bitmap,
+            Consumer<MessageChange.Builder> action) {
+        if (uids.isEmpty()) {
+            return;
+        }
+        long folderId = folder.getFolder().getId();
+        RangeSet<Long> uidSet = TreeRangeSet.create();
+        uids.forEach(interval -> uidSet.add(Range.closed(interval.getFirst(), interval.getLast())));
+        UidInterval span =
+                uids.getFirst().toBuilder().setLast(uids.getLast().getLast()).build();
+        List<Key> keys = UidBlocks.streamUids(transaction, folderId, span, bitmap)
+                .filter(uidSet::contains)
+                .limit(MAX_BATCH_MESSAGES + 1)
+                .mapToObj(uid -> Tables.MESSAGES.createKey(folderId, uid))
+                .toList();
+        int batchBytes = 0;
+        for (ByteString value : transaction.getValues(keys)) {
+            StoredMessage message =
+                    Tables.MESSAGES.parseValue(Objects.requireNonNull(value, "An indexed message is absent"));
+            if (result.getChangesCount() == MAX_BATCH_MESSAGES || batchBytes > MAX_BATCH_BYTES) {
+                result.setNextUid(message.getUid());
+                return;
+            }
+            MessageChange.Builder change = MessageChange.newBuilder().setBefore(message);
+            action.accept(change);
+            result.addChanges(change);
+            batchBytes += change.build().getSerializedSize();
+        }
+    }
+
+    private void runFollowUpQueries() {
+        for (Query query : call.getFollowUpQueriesList()) {
+            if (query.hasScan()) {
+                result.addFollowUpResults(transaction.scanPage(query.getScan()));
+            } else {
+                ByteString value = transaction.getValue(Key.fromBytes(query.getGet()));
+                result.addFollowUpResults(
+                        value == null
+                                ? QueryResult.newBuilder()
+                                : QueryResult.newBuilder().setValue(value));
+            }
+        }
+        if (result.build().getSerializedSize() > Limits.MAX_RESULT_BYTES) {
+            result.clearFollowUpResults();
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package io.kopra.mailstore;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.Procedure;
+import io.kopra.api.Transaction;
+import io.kopra.mailstore.proto.AccountCall;
+import io.kopra.mailstore.proto.AccountResult;
+
+/** Runs an {@link AccountCall}. Its UIDs, MODSEQ, rows, counts and quota check are one commit. */
+public final class AccountProcedure implements Procedure {
+    public static final String NAME = "kopra.mail-server";
+
+    @Override
+    public String getName() {
+        return NAME;
+    }
+
+    @Override
+    public ByteString execute(Transaction transaction, ByteString argument) {
+        return new AccountAction(transaction, Table.parseMessage(AccountCall.parser(), argument))
+                .runAction()
+                .toByteString();
+    }
+
+    public static AccountResult parseResult(ByteString result) {
+        return Table.parseMessage(AccountResult.parser(), result);
+    }
+}

@@ -1,0 +1,22 @@
+package io.kopra.mailstore;
+
+import io.kopra.api.KopraException;
+import io.kopra.api.ProcedureRefusedException;
+
+/** The refusal codes of {@link AccountProcedure}. */
+public enum Refusal {
+    /** No folder has the path. */
+    FOLDER_NOT_FOUND,
+    /** No folder has the id, or its UIDVALIDITY or path is not the expected one. */
+    FOLDER_CHANGED,
+    FOLDER_EXISTS,
+    OVER_QUOTA;
+
+    public boolean isCauseOf(KopraException exception) {
+        return exception.getError().getRefusalCode().equals(name());
+    }
+
+    public ProcedureRefusedException createException(String message) {
+        return new ProcedureRefusedException(name(), message);
+    }
+}

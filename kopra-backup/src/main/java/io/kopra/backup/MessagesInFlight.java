@@ -1,7 +1,7 @@
 package io.kopra.backup;
 
-import com.google.protobuf.ByteString;
-import io.kopra.api.KeyRanges;
+import io.kopra.api.DeliveryMarks;
+import io.kopra.api.DeliveryMarks.MessageId;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.DeliveryMark;
 import io.kopra.api.proto.ExportedMessage;
@@ -24,7 +24,7 @@ import java.util.function.Consumer;
 
 /**
  * Joins the outboxes of a backup with the marks of their receivers, since an outbox also holds messages that were applied
- * and not yet removed. The heap holds one sequence for each (message, receiver) pair in an outbox.
+ * and not yet removed. The heap holds one id for each (message, receiver) pair in an outbox.
  */
 final class MessagesInFlight {
     private static final int MAX_CONCURRENT_GROUPS = 16;
@@ -33,7 +33,7 @@ final class MessagesInFlight {
 
     private final Backup backup;
     private final MemoryBudget memoryBudget = new MemoryBudget(MemoryBudget.DEFAULT_BYTES);
-    private final Map<Channel, List<ByteString>> sequences = new ConcurrentHashMap<>();
+    private final Map<Channel, List<MessageId>> messageIds = new ConcurrentHashMap<>();
     private final Map<String, Queue<DeliveryMark>> marksBySender = new ConcurrentHashMap<>();
     private final Set<String> absentReceiverIds = ConcurrentHashMap.newKeySet();
     private final LongAdder unappliedCount = new LongAdder();
@@ -49,7 +49,7 @@ final class MessagesInFlight {
                         .filter(GroupEntry::getHasOutboxMessages)
                         .forEach(this::collectOutbox));
         // In shard order, each index is read once.
-        List<String> receiverIds = sequences.keySet().stream()
+        List<String> receiverIds = messageIds.keySet().stream()
                 .map(Channel::receiverGroupId)
                 .distinct()
                 .sorted(Comparator.comparingInt(
@@ -77,9 +77,9 @@ final class MessagesInFlight {
         visitQueueChunks(sender, chunk -> {
             for (ExportedMessage message : chunk.getMessagesList()) {
                 for (String receiverId : message.getUndelivered().getReceiverGroupIdsList()) {
-                    sequences
+                    messageIds
                             .computeIfAbsent(new Channel(sender.getGroupId(), receiverId), _ -> new ArrayList<>())
-                            .add(message.getSequence());
+                            .add(DeliveryMarks.getMessageId(message));
                     unappliedCount.increment();
                 }
             }
@@ -94,14 +94,14 @@ final class MessagesInFlight {
         }
         visitQueueChunks(receiver, chunk -> {
             for (DeliveryMark mark : chunk.getMarksList()) {
-                List<ByteString> channelSequences = sequences.get(new Channel(mark.getGroupId(), receiverId));
-                if (channelSequences != null) {
+                List<MessageId> channelIds = messageIds.get(new Channel(mark.getGroupId(), receiverId));
+                if (channelIds != null) {
                     marksBySender
                             .computeIfAbsent(mark.getGroupId(), _ -> new ConcurrentLinkedQueue<>())
                             .add(mark.toBuilder().setGroupId(receiverId).build());
-                    unappliedCount.add(-channelSequences.stream()
-                            .filter(sequence -> KeyRanges.compareKeys(sequence, mark.getSequence()) <= 0)
-                            .count());
+                    int previousCount = channelIds.size();
+                    channelIds.removeIf(id -> DeliveryMarks.coversMessage(mark, id));
+                    unappliedCount.add(channelIds.size() - previousCount);
                 }
             }
         });

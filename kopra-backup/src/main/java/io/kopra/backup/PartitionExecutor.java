@@ -13,7 +13,6 @@ import io.kopra.api.proto.ListedGroup;
 import io.kopra.api.proto.PackRecord;
 import io.kopra.api.proto.PartitionIndex;
 import io.kopra.api.proto.PartitionTask;
-import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.IndexName;
@@ -133,7 +132,7 @@ public record PartitionExecutor(ClusterControl control, TaskRunner runner) {
 
     private static long sumRecoveryCounts(ShardMap shardMap, Partition partition) {
         return shardMap.getShardsList().subList(partition.firstShard(), partition.endShard()).stream()
-                .mapToLong(Shard::getRecoveryCount)
+                .mapToLong(shard -> shard.getRecoveryCount() + shard.getGeneration())
                 .sum();
     }
 

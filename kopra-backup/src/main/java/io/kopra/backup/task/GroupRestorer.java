@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
 import io.kopra.api.Counters;
-import io.kopra.api.KeyRanges;
+import io.kopra.api.DeliveryMarks;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.BackupTaskResult;
@@ -29,14 +29,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Commits the chunks of groups. A group answers each with the index that it expects next, so a repeat skips ahead. */
 public record GroupRestorer(GroupClient client, Repository repository, RestoreGroups settings) {
     BackupTaskResult restoreGroup(GroupRestore group, MemoryBudget.Reservation reservation) {
         GroupEntry entry = group.getEntry();
-        Map<String, ByteString> receiverMarks = group.getReceiverMarksList().stream()
-                .collect(Collectors.toMap(DeliveryMark::getGroupId, DeliveryMark::getSequence));
+        Map<String, List<DeliveryMark>> receiverMarks =
+                group.getReceiverMarksList().stream().collect(Collectors.groupingBy(DeliveryMark::getGroupId));
         StoredGroup stored = new StoredGroup(repository, entry);
         int chunkCount = Math.max(1, stored.getBatchCount());
         long position = 0;
@@ -75,7 +74,7 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
 
     /** Returns {@code template} with the contents of {@code chunk}, less the messages that {@code receiverMarks} cover. */
     public static RestoreChunk.Builder createRequest(
-            RestoreChunk template, GroupChunk chunk, Map<String, ByteString> receiverMarks) {
+            RestoreChunk template, GroupChunk chunk, Map<String, List<DeliveryMark>> receiverMarks) {
         RestoreChunk.Builder request =
                 template.toBuilder().addAllRows(chunk.getRowsList()).setIsDeleted(chunk.getIsDeleted());
         chunk.getTransactionRowsList().forEach(row -> request.addTransactionRows(shortenRecord(row)));
@@ -87,7 +86,7 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
         }
         for (ExportedMessage message : chunk.getMessagesList()) {
             List<String> receiverGroupIds = message.getUndelivered().getReceiverGroupIdsList().stream()
-                    .filter(groupId -> isUnapplied(message.getSequence(), receiverMarks.get(groupId)))
+                    .filter(groupId -> isUnapplied(message, receiverMarks.getOrDefault(groupId, List.of())))
                     .toList();
             if (!message.hasUndelivered()) {
                 request.addMessages(message);
@@ -128,8 +127,9 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
         return row.toBuilder().setValue(record.build().toByteString()).build();
     }
 
-    private static boolean isUnapplied(ByteString sequence, @Nullable ByteString receiverMark) {
-        return receiverMark == null || KeyRanges.compareKeys(receiverMark, sequence) < 0;
+    private static boolean isUnapplied(ExportedMessage message, List<DeliveryMark> receiverMarks) {
+        return receiverMarks.stream()
+                .noneMatch(mark -> DeliveryMarks.coversMessage(mark, DeliveryMarks.getMessageId(message)));
     }
 
     /** Does nothing if the cluster lacks one of the group's sites, or stores no rows there. */

@@ -145,6 +145,22 @@ public final class PeerRecords {
         }
     }
 
+    /** See {@link NodeRecord#getNeedsResetToken}. */
+    public boolean needsResetToken() {
+        return identity.getNeedsResetToken();
+    }
+
+    public void saveGenerationNeed(boolean needsGeneration, boolean needsResetToken) {
+        if (needsGeneration != identity.getNeedsGeneration() || needsResetToken != identity.getNeedsResetToken()) {
+            identity = identity.toBuilder()
+                    .setNeedsGeneration(needsGeneration)
+                    .setNeedsResetToken(needsResetToken)
+                    .build();
+            isChanged = true;
+            saveChanges();
+        }
+    }
+
     /** Returns the longest duration of a lease that may still be in use. */
     public long getMaxLeaseNanos() {
         return identity.getMaxLeaseNanos();

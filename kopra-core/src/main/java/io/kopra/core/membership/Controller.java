@@ -10,6 +10,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.membership.copy.MembershipSender;
 import io.kopra.core.membership.startup.Runs;
+import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
@@ -121,8 +122,8 @@ final class Controller {
     private ShardMap planMap(ShardMap shardMap) {
         ShardMap jumped = jumpRequests.planMap(shardMap);
         if (jumped.getVersion() > shardMap.getVersion()) {
-            boolean mayHaveLostMaps = ShardRecords.getSystemShard(jumped).getRecoveryCount()
-                    > ShardRecords.getSystemShard(shardMap).getRecoveryCount();
+            boolean mayHaveLostMaps = ShardRecords.getSystemShard(jumped).getGeneration()
+                    != ShardRecords.getSystemShard(shardMap).getGeneration();
             // A node that only a lost branch has added may keep a forced map, whose version has the same margin.
             return mayHaveLostMaps
                     ? ProvisionalMaps.markProvisional(
@@ -183,8 +184,10 @@ final class Controller {
         if (successor.getVersion() - previous.getVersion() < OperatorChanges.FORCED_VERSION_STEP) {
             return successor;
         }
-        return ProvisionalMaps.assignVersion(
-                ProvisionalMaps.markConfirmed(successor), computeForcedVersion(previous, getWallMillis()));
+        return MapBranches.startBranch(
+                previous,
+                ProvisionalMaps.assignVersion(
+                        ProvisionalMaps.markConfirmed(successor), computeForcedVersion(previous, getWallMillis())));
     }
 
     /**

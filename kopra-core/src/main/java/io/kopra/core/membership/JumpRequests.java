@@ -2,6 +2,7 @@ package io.kopra.core.membership;
 
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.JumpRequest;
 import io.kopra.core.runtime.NodeRuntime;
@@ -44,12 +45,14 @@ final class JumpRequests {
             Request request = requestsByMemberId.get(member.getMemberId());
             if (request != null && request.token() != member.getJumpToken()) {
                 editor.updateMember(member.toBuilder().setJumpToken(request.token()));
+                // A delayed request may be answered twice, so its token is no unused generation.
+                long generation = Runs.drawToken(runtime);
                 IntStream.range(0, shardMap.getShardsCount())
                         .filter(index -> ShardRecords.isStoredBy(
                                 shardMap.getShards(index), member.getSite(), member.getMemberId()))
                         .forEach(index -> {
                             undoneOffsetsByShard.merge(index, request.undoneOffset(), Math::max);
-                            editor.startGeneration(index, request.token(), request.isForced());
+                            editor.startGeneration(index, generation, request.isForced());
                         });
             }
         }

@@ -21,9 +21,11 @@ public final class ProvisionalMaps {
 
     /** Returns {@code successor} as a provisional map, with a version that no lost successor of {@code previous} has. */
     public static ShardMap markProvisional(ShardMap previous, ShardMap successor, long wallMillis) {
-        return assignVersion(successor, computeUnusedVersion(previous, wallMillis)).toBuilder()
-                .setProvisionalBaseVersion(getConfirmedVersion(previous))
-                .build();
+        return MapBranches.startBranch(
+                previous,
+                assignVersion(successor, computeUnusedVersion(previous, wallMillis)).toBuilder()
+                        .setProvisionalBaseVersion(getConfirmedVersion(previous))
+                        .build());
     }
 
     public static ShardMap markConfirmed(ShardMap shardMap) {
@@ -58,10 +60,12 @@ public final class ProvisionalMaps {
             return higher;
         }
         long version = higher.getVersion() + MIN_VERSION_GAP + lower.getVersion() % MIN_VERSION_GAP;
-        return replaceEpochs(lower, _ -> version)
-                .setVersion(version)
-                .setProvisionalBaseVersion(getConfirmedVersion(lower))
-                .build();
+        return MapBranches.startBranch(
+                lower,
+                replaceEpochs(lower, _ -> version)
+                        .setVersion(version)
+                        .setProvisionalBaseVersion(getConfirmedVersion(lower))
+                        .build());
     }
 
     private static long getConfirmedVersion(ShardMap shardMap) {

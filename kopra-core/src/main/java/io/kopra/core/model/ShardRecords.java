@@ -99,6 +99,14 @@ public final class ShardRecords {
                                 .noneMatch(memberId -> memberId == skippedId));
     }
 
+    /**
+     * Returns the generation of the messages that the shard's groups enqueue, which is 0 only if it has never lost commits. Data
+     * formats 1 to 6 counted losses and gave every message generation 0, so their count is an unused generation too.
+     */
+    public static long getGeneration(Shard shard) {
+        return shard.getGeneration() != 0 ? shard.getGeneration() : shard.getRecoveryCount();
+    }
+
     public static int getMajority(Shard shard) {
         return shard.getMemberIdsCount() / 2 + 1;
     }

@@ -147,7 +147,11 @@ final class RunningNode implements Membership.Host {
                 membership::getFallbackState);
         jumpRequester =
                 new JumpRequester(topology, messenger, peerRecords, runId, check, membership::handleJumpRequest);
-        topology.getPendingJumps().setJumpRequired(check.requiresJump() || nodeRecord.getUndoneOffset() > 0);
+        topology.getPendingJumps()
+                .setJumpRequired(check.requiresJump()
+                        || nodeRecord.getUndoneOffset() > 0
+                        || nodeRecord.getNeedsGeneration()
+                        || nodeRecord.getNeedsResetToken());
         check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::runTick);
         runtime.timers()

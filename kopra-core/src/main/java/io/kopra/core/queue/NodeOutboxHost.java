@@ -3,6 +3,7 @@ package io.kopra.core.queue;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Response;
 import io.kopra.core.cluster.Topology;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Call;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.ReplicaCache;
@@ -36,7 +37,7 @@ public record NodeOutboxHost(
     @Override
     public boolean isRecovered(String groupId) {
         Topology topology = localVoter.topology();
-        return topology.getShardMap().getShards(topology.computeShard(groupId)).getRecoveryCount() > 0;
+        return ShardRecords.getGeneration(topology.getShardMap().getShards(topology.computeShard(groupId))) != 0;
     }
 
     @Override

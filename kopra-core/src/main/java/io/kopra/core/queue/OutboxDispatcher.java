@@ -38,7 +38,7 @@ public final class OutboxDispatcher {
      */
     public void handleCommit(String groupId, GroupState state, long position, @Nullable ByteString effects) {
         Sender sender = senders.get(groupId);
-        if (sender != null && sender.getGeneration() != state.getGeneration()) {
+        if (sender != null && sender.isObsolete(state)) {
             closeSender(sender);
             sender = null;
         }

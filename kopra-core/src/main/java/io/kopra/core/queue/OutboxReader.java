@@ -144,14 +144,17 @@ final class OutboxReader {
     static Payload createPayload(MessageSequence sequence, EncodedOutboxMessage storedMessage) {
         EncodedOutboxMessage.Builder message = storedMessage.toBuilder();
         boolean isBroadcast = message.getMessage().getReceiverGroupIdsCount() > 1;
-        message.getMessageBuilder().clearReceiverGroupIds();
+        message.clearShardGeneration().clearProposerId().getMessageBuilder().clearReceiverGroupIds();
         // The fields of storedMessage keep its whole row or entry on the heap, which sizeBytes does not count.
         EncodedOutboxMessage payload = StoredMessages.parseMessage(
                 EncodedOutboxMessage.parser(), message.build().toByteString());
         int fieldCount =
                 EncodedFields.countFields(payload.getMessage().getConditionalWrite(), ConditionalWrite.getDescriptor());
         return new Payload(
-                sequence,
+                sequence.toBuilder()
+                        .setShardGeneration(storedMessage.getShardGeneration())
+                        .setProposerId(storedMessage.getProposerId())
+                        .build(),
                 payload,
                 payload.getSerializedSize() + DELIVERY_OVERHEAD_BYTES,
                 fieldCount * EncodedFields.HEAP_BYTES_PER_FIELD,

@@ -48,6 +48,7 @@ final class Sender {
 
     private final String groupId;
     private final long generation;
+    private final long shardGeneration;
     private final OutboxDispatcher dispatcher;
     private final OutboxHost host;
     private final DispatchBudget budget;
@@ -87,6 +88,7 @@ final class Sender {
     Sender(String groupId, GroupState state, OutboxDispatcher dispatcher, OutboxHost host, DispatchBudget budget) {
         this.groupId = groupId;
         this.generation = state.getGeneration();
+        this.shardGeneration = state.getShardGeneration();
         this.dispatcher = dispatcher;
         this.host = host;
         this.budget = budget;
@@ -102,8 +104,9 @@ final class Sender {
         return groupId;
     }
 
-    long getGeneration() {
-        return generation;
+    /** Returns whether a restore or a loss of commits may have replaced the messages that this sender has listed. */
+    boolean isObsolete(GroupState state) {
+        return generation != state.getGeneration() || shardGeneration != state.getShardGeneration();
     }
 
     Call attachReceipts(Call call) {

@@ -50,6 +50,8 @@ final class EntryBuilder {
         return MessageSequence.newBuilder()
                 .setPosition(OutboxKeys.computeSequencePosition(state, context.logPosition() + 1))
                 .setIndex(index)
+                .setShardGeneration(state.getShardGeneration())
+                .setProposerId(Long.hashCode(context.proposer().hash()))
                 .build();
     }
 

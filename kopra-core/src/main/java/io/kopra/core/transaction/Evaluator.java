@@ -6,6 +6,7 @@ import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.DeliveryMark;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.QueueMessage;
@@ -18,7 +19,6 @@ import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Delivery;
 import io.kopra.core.proto.GroupState;
-import io.kopra.core.proto.MessageSequence;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -241,8 +241,8 @@ public final class Evaluator {
     private Evaluation decideDelivery(Call call, EvaluationContext context, @Nullable RequestError refusal) {
         Delivery delivery = call.getDelivery();
         EntryBuilder entry = new EntryBuilder(context, call);
-        MessageSequence mark = Inbox.readHighWaterMark(delivery.getSenderGroupId(), entry);
-        if (!OutboxKeys.isBefore(mark, delivery.getSequence())) {
+        DeliveryMark mark = Inbox.readMark(call, delivery.getSequence(), entry);
+        if (Inbox.coversMessage(mark, delivery.getSequence())) {
             return new Evaluation.Answer(context.createResponse().build());
         }
         if (!delivery.hasMessage()) {
@@ -250,7 +250,7 @@ public final class Evaluator {
                     context,
                     KopraException.createError(ErrorCode.CONDITION_FAILED, "The message has not been applied"));
         }
-        if (OutboxKeys.isBefore(mark, delivery.getPredecessor())) {
+        if (!Inbox.isNextMessage(call, mark, entry)) {
             return createAnswer(
                     context,
                     KopraException.createError(ErrorCode.UNAVAILABLE, "The preceding message has not been applied"));
@@ -273,7 +273,7 @@ public final class Evaluator {
         if (error != null && !isDeletedData) {
             Inbox.addDeadLetter(delivery, message, groupId, error, entry);
         }
-        Inbox.raiseHighWaterMark(delivery, entry);
+        Inbox.raiseMark(mark, delivery.getSequence(), entry);
         Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);
         return entry.buildAppend(entry.createResponse().build());
     }

@@ -286,9 +286,7 @@ public final class GroupExport {
         switch (space) {
             case USER, USER_ALTERNATE -> chunk.addRows(RowSpace.decodeRow(row));
             case HIGH_WATER_MARKS ->
-                chunk.addMarksBuilder()
-                        .setGroupIdBytes(RowSpace.decodeKey(row.getKey()))
-                        .setSequence(row.getValue());
+                chunk.addMarks(MarkRows.decodeMark(RowSpace.decodeKey(row.getKey()), row.getValue()));
             case OUTBOX_MESSAGES -> {
                 MessageSequence sequence = OutboxKeys.decodeSequence(row.getKey());
                 addMessage(exportOutboxMessage(
@@ -315,6 +313,8 @@ public final class GroupExport {
                 .forEach(message::addReceiverGroupIds);
         return createMessage(stored.getAuthority())
                 .setSequence(RowSpace.decodeKey(row.getKey()))
+                .setShardGeneration(stored.getShardGeneration())
+                .setProposerId(stored.getProposerId())
                 .setUndelivered(message)
                 .build();
     }

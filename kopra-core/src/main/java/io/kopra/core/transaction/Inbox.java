@@ -1,32 +1,64 @@
 package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.DeliveryMarks;
 import io.kopra.api.EncodedFields;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.DeadLetter;
+import io.kopra.api.proto.DeliveryMark;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.RequestError;
 import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Delivery;
 import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.proto.StoredDeadLetter;
 import java.util.HexFormat;
 
-/** The receiver's replicated side of a queue: a high-water mark for each sender, and the dead letters. */
+/** The receiver's replicated side of a queue: a high-water mark for each sender and generation, and the dead letters. */
 final class Inbox {
     private Inbox() {}
 
-    static MessageSequence readHighWaterMark(String senderGroupId, EntryBuilder entry) {
-        ByteString mark = entry.readValue(RowSpace.HIGH_WATER_MARKS, ByteString.copyFromUtf8(senderGroupId));
-        return mark == null ? OutboxKeys.NO_SEQUENCE : OutboxKeys.decodeSequence(mark);
+    /** Returns the mark of the generation of {@code sequence}, or one that covers {@code sequence} in all generations. */
+    static DeliveryMark readMark(Call call, MessageSequence sequence, EntryBuilder entry) {
+        String senderGroupId = call.getDelivery().getSenderGroupId();
+        if (sequence.getShardGeneration() != 0
+                && senderGroupId.equals(call.getRequest().getGroupId())) {
+            DeliveryMark deletionMark = readMarkRow(senderGroupId, 0, entry);
+            if (coversMessage(deletionMark, sequence)) {
+                return deletionMark;
+            }
+        }
+        return readMarkRow(senderGroupId, sequence.getShardGeneration(), entry);
     }
 
-    static void raiseHighWaterMark(Delivery delivery, EntryBuilder entry) {
+    private static DeliveryMark readMarkRow(String senderGroupId, long generation, EntryBuilder entry) {
+        ByteString key = MarkRows.encodeKey(senderGroupId, generation);
+        return MarkRows.decodeMark(key, entry.readValue(RowSpace.HIGH_WATER_MARKS, key));
+    }
+
+    static boolean coversMessage(DeliveryMark mark, MessageSequence sequence) {
+        return DeliveryMarks.coversMessage(mark, createMessageId(sequence));
+    }
+
+    /** Returns whether the delivery of {@code call} has no unapplied predecessor. {@code mark} is that of its own generation. */
+    static boolean isNextMessage(Call call, DeliveryMark mark, EntryBuilder entry) {
+        MessageSequence predecessor = call.getDelivery().getPredecessor();
+        return !call.getDelivery().hasPredecessor()
+                || coversMessage(mark, predecessor)
+                || coversMessage(readMark(call, predecessor, entry), predecessor);
+    }
+
+    static void raiseMark(DeliveryMark mark, MessageSequence sequence, EntryBuilder entry) {
         entry.getState().setUsesQueues(true);
-        entry.addMutation(RowSpace.HIGH_WATER_MARKS.createPut(
-                delivery.getSenderGroupIdBytes(), OutboxKeys.encodeSequence(delivery.getSequence())));
+        entry.addMutation(MarkRows.createPut(DeliveryMarks.raiseMark(mark, createMessageId(sequence))));
+    }
+
+    private static DeliveryMarks.MessageId createMessageId(MessageSequence sequence) {
+        return new DeliveryMarks.MessageId(
+                sequence.getShardGeneration(), sequence.getProposerId(), OutboxKeys.encodeSequence(sequence));
     }
 
     /** {@code message} is that of {@code delivery}, decoded. */
@@ -52,8 +84,11 @@ final class Inbox {
     /** Makes the group's pending messages to itself count as applied, so that their data reaches no row or dead letter. */
     static void discardOwnMessages(String groupId, EntryBuilder entry) {
         if (entry.getState().getOutboxMessageCount() > 0) {
-            entry.addMutation(RowSpace.HIGH_WATER_MARKS.createPut(
-                    ByteString.copyFromUtf8(groupId), OutboxKeys.encodeSequence(entry.createSequence(0))));
+            entry.addMutation(MarkRows.createPut(DeliveryMark.newBuilder()
+                    .setGroupId(groupId)
+                    .setSequence(OutboxKeys.encodeSequence(entry.createSequence(0)))
+                    .setCoversAllGenerations(true)
+                    .build()));
         }
     }
 

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The sender's replicated side of a queue. A message has one row with its payload, and one empty row for each receiver
+ * The sender's replicated side of a queue. A message has one row with its payload, and one small row for each receiver
  * that is not known to have it. The payload is deleted with the last of those.
  */
 final class Outbox {
@@ -32,13 +32,15 @@ final class Outbox {
         OutboxMessage outboxMessage = OutboxMessage.newBuilder()
                 .setMessage(message)
                 .setAuthority(authority)
+                .setShardGeneration(sequence.getShardGeneration())
+                .setProposerId(sequence.getProposerId())
                 .setEnqueuedMillis(entry.getContext().wallMillis())
                 .build();
         entry.addMutation(RowSpace.OUTBOX_MESSAGES.createPut(messageKey, outboxMessage.toByteString()));
         for (String receiverGroupId : message.getReceiverGroupIdsList()) {
             Authorities.checkAccess(authority, receiverGroupId);
             entry.addMutation(RowSpace.OUTBOX_DELIVERIES.createPut(
-                    OutboxKeys.encodeDeliveryKey(receiverGroupId, sequence), ByteString.EMPTY));
+                    OutboxKeys.encodeDeliveryKey(receiverGroupId, sequence), OutboxKeys.encodeDeliveryValue(sequence)));
         }
         int receiverCount = message.getReceiverGroupIdsCount();
         if (receiverCount > 1) {
@@ -52,7 +54,7 @@ final class Outbox {
         state.setOutboxMessageCount(state.getOutboxMessageCount() + receiverCount);
     }
 
-    /** Removes delivered messages. A receipt whose row is already removed has no effect. */
+    /** Removes delivered messages. A receipt has no effect if its row is already removed, or belongs to a lost history. */
     static void applyReceipts(List<DeliveryReceipt> receipts, EntryBuilder entry) {
         if (receipts.isEmpty()) {
             return;
@@ -60,7 +62,8 @@ final class Outbox {
         Map<MessageSequence, Integer> removedCounts = new LinkedHashMap<>();
         for (DeliveryReceipt receipt : new LinkedHashSet<>(receipts)) {
             ByteString deliveryKey = OutboxKeys.encodeDeliveryKey(receipt.getReceiverGroupId(), receipt.getSequence());
-            if (entry.readValue(RowSpace.OUTBOX_DELIVERIES, deliveryKey) != null) {
+            if (OutboxKeys.encodeDeliveryValue(receipt.getSequence())
+                    .equals(entry.readValue(RowSpace.OUTBOX_DELIVERIES, deliveryKey))) {
                 entry.addMutation(RowSpace.OUTBOX_DELIVERIES.createDelete(deliveryKey));
                 removedCounts.merge(receipt.getSequence(), 1, Integer::sum);
             }
@@ -80,7 +83,7 @@ final class Outbox {
         ByteString storedCount = entry.readValue(RowSpace.OUTBOX_REFERENCE_COUNTS, messageKey);
         long referenceCount = (storedCount == null ? 1 : Counters.decodeCounter(storedCount)) - removedCount;
         long outboxMessageCount = entry.getState().getOutboxMessageCount() - removedCount;
-        if (entry.getState().getRecoveryCount() > 0) {
+        if (entry.getState().getRecoveryCount() > 0 || entry.getState().getShardGeneration() != 0) {
             // A recovery by an earlier release may have left the counts of lost rows beside older delivery rows.
             outboxMessageCount = Math.max(0, outboxMessageCount);
         } else if (referenceCount < 0 || outboxMessageCount < 0) {

@@ -21,9 +21,8 @@ public final class OutboxKeys {
     private OutboxKeys() {}
 
     /**
-     * Returns the position in the sequences of the entry with {@code state}. A shard that has lost commits reuses log
-     * positions. The time of its jump keeps the new sequences above the high-water marks that receivers have from the lost
-     * log. Jumps of release 0.2.0 have only their count, which a rollback repeats.
+     * Returns the position in the sequences of the entry with {@code state}. Data formats 1 to 6 raised the base after each loss
+     * of commits. It is constant since, and keeps new messages and dead letters behind the stored ones.
      */
     public static long computeSequencePosition(GroupStateOrBuilder state, long logPosition) {
         long base = Math.max(
@@ -50,6 +49,11 @@ public final class OutboxKeys {
     /** Returns a key of {@link RowSpace#OUTBOX_DELIVERIES}. */
     public static ByteString encodeDeliveryKey(String receiverGroupId, MessageSequence sequence) {
         return encodeReceiver(receiverGroupId).concat(encodeSequence(sequence));
+    }
+
+    /** Returns the value of a row of {@link RowSpace#OUTBOX_DELIVERIES}: the fields of {@code sequence} that its key lacks. */
+    static ByteString encodeDeliveryValue(MessageSequence sequence) {
+        return sequence.toBuilder().clearPosition().clearIndex().build().toByteString();
     }
 
     public static String decodeReceiver(ByteString deliveryKey) {

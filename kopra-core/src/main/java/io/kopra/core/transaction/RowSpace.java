@@ -26,7 +26,7 @@ public enum RowSpace {
     OUTBOX_DELIVERIES(5),
     /** From the sequence of a message with several receivers to the number of its undelivered receivers. */
     OUTBOX_REFERENCE_COUNTS(6),
-    /** From a sender's group id to the sequence of its last message that this group has committed. */
+    /** From a sender and a generation to the messages that this group has applied; see {@link MarkRows}. */
     HIGH_WATER_MARKS(7),
     /** From the position and index that stored a refused message to a {@code StoredDeadLetter}. */
     DEAD_LETTERS(8),

@@ -6,7 +6,6 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
-import io.kopra.api.proto.Shard;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Clock;
@@ -425,18 +424,12 @@ public final class WritePipeline {
                 localVoter.applyJump(replica, replica.getStateAt(replica.getLastPosition())),
                 replica.getLastPosition(),
                 topology.getShardMap().getBackup());
-        Shard shard = topology.getShardMap().getShards(replica.getShard());
-        int recoveryCount = shard.getRecoveryCount();
-        long jumpSeconds = Math.max(state.getJumpSeconds(), shard.getJumpSeconds());
-
-        return state.getPlacement().equals(placement)
-                        && state.getRecoveryCount() == recoveryCount
-                        && state.getJumpSeconds() == jumpSeconds
+        long generation = ShardRecords.getGeneration(topology.getShardMap().getShards(replica.getShard()));
+        return state.getPlacement().equals(placement) && state.getShardGeneration() == generation
                 ? state
                 : state.toBuilder()
                         .setPlacement(placement)
-                        .setRecoveryCount(recoveryCount)
-                        .setJumpSeconds(jumpSeconds)
+                        .setShardGeneration(generation)
                         .build();
     }
 

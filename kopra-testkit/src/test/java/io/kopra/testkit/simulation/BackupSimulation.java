@@ -2,7 +2,6 @@ package io.kopra.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.kopra.api.ConditionalWriteBuilder;
 import io.kopra.api.Counters;
 import io.kopra.api.Key;
@@ -10,6 +9,7 @@ import io.kopra.api.KopraException;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupState;
 import io.kopra.api.proto.ConditionalWrite;
+import io.kopra.api.proto.DeliveryMark;
 import io.kopra.api.proto.ExportGroup;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.ListGroupsRequest;
@@ -223,10 +223,12 @@ final class BackupSimulation {
             if (variant == Variant.KEEPS_LATER_GROUPS && !backup.containsKey(groupId)) {
                 continue;
             }
-            Map<String, ByteString> receiverMarks = new TreeMap<>();
+            Map<String, List<DeliveryMark>> receiverMarks = new TreeMap<>();
             backup.forEach((receiverId, receiver) -> receiver.getMarksList().stream()
                     .filter(mark -> mark.getGroupId().equals(groupId) && variant != Variant.IGNORES_RECEIVER_MARKS)
-                    .forEach(mark -> receiverMarks.put(receiverId, mark.getSequence())));
+                    .forEach(mark -> receiverMarks
+                            .computeIfAbsent(receiverId, _ -> new ArrayList<>())
+                            .add(mark)));
             RestoreChunk.Builder contents = GroupRestorer.createRequest(
                     template, backup.getOrDefault(groupId, GroupChunk.getDefaultInstance()), receiverMarks);
             if (variant == Variant.DROPS_MESSAGES_IN_FLIGHT) {

@@ -79,8 +79,8 @@ public final class ShardCleaner {
             if (isStored) {
                 occupiedShards.set(shard);
             }
-            boolean isKept = keepsAllData
-                    || (keepsRecoveredData && shardMap.getShards(shard).getRecoveryCount() > 0);
+            boolean isKept =
+                    keepsAllData || (keepsRecoveredData && ShardRecords.getGeneration(shardMap.getShards(shard)) != 0);
             releasedShards.set(shard, !isStored && !isKept && occupiedShards.get(shard));
         }
         if (removedMemberCount != shardMap.getLastMemberId() - shardMap.getMembersCount()) {

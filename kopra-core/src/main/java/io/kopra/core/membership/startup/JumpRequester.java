@@ -1,12 +1,14 @@
 package io.kopra.core.membership.startup;
 
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.model.ClientPositions;
+import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.JumpRequest;
 import io.kopra.core.proto.NodeMessage;
@@ -15,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -60,6 +63,21 @@ public final class JumpRequester {
             peerRecords.saveUndoneOffset(Math.max(undoneOffset, peerRecords.getUndoneOffset()));
             topology.getPendingJumps().setJumpRequired(true);
         }
+        if (undoesField(next, Shard::getGeneration)) {
+            // The other branch of the map may already have the present token.
+            token += 2;
+            requireGeneration(undoesField(next, Shard::getResetToken));
+        }
+    }
+
+    private boolean undoesField(ShardMap next, ToLongFunction<Shard> getField) {
+        return MapBranches.undoesField(
+                topology.getShardMap(), next, topology.getSite(), topology.getMemberId(), getField);
+    }
+
+    private void requireGeneration(boolean needsResetToken) {
+        peerRecords.saveGenerationNeed(true, needsResetToken || peerRecords.needsResetToken());
+        topology.getPendingJumps().setJumpRequired(true);
     }
 
     /** Called once per tick, and after each new map. */
@@ -68,7 +86,9 @@ public final class JumpRequester {
         Member member = topology.findMember(ownId);
         List<Integer> skippedIds = member == null ? List.of() : updateSkippedIds(member);
         if (!skippedIds.isEmpty()) {
-            topology.getPendingJumps().setJumpRequired(true);
+            // The skipped members may have used any generation that was drawn before a map gives them up.
+            token += 2;
+            requireGeneration(true);
             handleRequest(
                     ownId,
                     JumpRequest.newBuilder()
@@ -77,6 +97,7 @@ public final class JumpRequester {
                             .build());
         } else if (member != null && member.getJumpToken() == token) {
             peerRecords.saveUndoneOffset(0);
+            peerRecords.saveGenerationNeed(false, false);
             topology.getPendingJumps().setJumpRequired(false);
         } else if (topology.getPendingJumps().isJumpRequired()) {
             handleRequest(
@@ -84,7 +105,7 @@ public final class JumpRequester {
                     JumpRequest.newBuilder()
                             .setMemberId(ownId)
                             .setToken(token)
-                            .setIsForced(check.isForced())
+                            .setIsForced(check.isForced() || peerRecords.needsResetToken())
                             .setUndoneOffset(peerRecords.getUndoneOffset())
                             .build());
         }

@@ -150,8 +150,8 @@ public final class Runs {
                                 ShardRecords.getSourceId(next.getShards(shard), own.getSite()) != ShardRecords.NO_MEMBER
                                         && !previous.getShards(shard).getIsRecovering()
                                         && !next.getShards(shard).getIsRecovering()
-                                        && next.getShards(shard).getRecoveryCount()
-                                                == previous.getShards(shard).getRecoveryCount());
+                                        && ShardRecords.getGeneration(next.getShards(shard))
+                                                == ShardRecords.getGeneration(previous.getShards(shard)));
     }
 
     private static boolean hasJoined(NodeRecord own, Shard before, Shard after) {

@@ -7,6 +7,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.DirectSender;
 import io.kopra.core.environment.SyncWatermark;
 import io.kopra.core.model.ClientPositions;
+import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.EpochRequest;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -135,6 +137,8 @@ public final class StartupCheck {
         NodeRecord.Builder next = Runs.startRun(nodeRecord, lastSequence, runId)
                 .setMaxLeaseNanos(Math.max(
                         nodeRecord.getMaxLeaseNanos(), runtime.intervals().leaseNanos()))
+                .setNeedsGeneration(nodeRecord.getNeedsGeneration() || undoesField(Shard::getGeneration))
+                .setNeedsResetToken(nodeRecord.getNeedsResetToken() || isForced() || undoesField(Shard::getResetToken))
                 .setUndoneOffset(Math.max(
                         nodeRecord.getUndoneOffset(),
                         ClientPositions.findUndoneOffset(diskShardMap, shardMap, nodeRecord.getSite(), getMemberId())));
@@ -147,6 +151,10 @@ public final class StartupCheck {
                                 ? nodeRecord.getResyncBaseline().toBuilder().clearHoldsAllSentVotes()
                                 : createBaseline())
                 .build();
+    }
+
+    private boolean undoesField(ToLongFunction<Shard> getField) {
+        return MapBranches.undoesField(diskShardMap, shardMap, nodeRecord.getSite(), getMemberId(), getField);
     }
 
     private ResyncBaseline.Builder createBaseline() {

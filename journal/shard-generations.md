@@ -1,0 +1,60 @@
+# Shard generations: exactly-once messages after a loss of commits
+
+## The problem
+
+A receiver kept one high-water mark for each sender, and a message's sequence was its sender's log position. A loss of commits repeats positions, so the
+time of the shard's last position jump was added to each sequence. An independent model reviewing the design found that this loses acknowledged messages without a trace:
+
+1. Copy the disks of the sender's nodes. Reboot them with the controller's clock a day fast, and send 3 messages.
+2. Stop the receiver's nodes, restore the copies, and commit 5 messages. None is applied: all are below the receiver's mark.
+
+Two more losses showed while the tests for it were written:
+
+| Case | Applied | Cause |
+|---|---|---|
+| The messages are sent after the receiver's nodes have returned | 0 of 2 | Their lost map has the higher version, and restores the lost history's base |
+| An isolated leader has an undecided entry. Its peers commit 3 messages and lose their disks. `node recover` commits the entry, and its client gets a success | 0 of 1 | The entry was evaluated before the jump. **This needs no wrong clock** |
+
+## The design
+
+A message is identified by its position, its index, its shard's **generation** and its **proposer**.
+
+- The controller draws a random generation whenever a shard may have lost commits: a majority has started without sync watermarks, or an operator has run `force-start`,
+  `recover` or `declare-rollback`. A node that needs one handles no call and no vote until it has it.
+- A receiver has one mark row for each sender and generation. A pending message keeps its generation, so a power loss causes no duplicate. `predecessor` and receipts name it too.
+- A mark has a sequence for each of the last four proposers, and one for all earlier ones. An undecided entry at a lost position has another proposer than the lost messages, so it is not covered.
+- A node that adopts a map of [another branch](map-branches.md) asks for a new generation, and stores that need with the map.
+- The outbox's keys are unchanged, since positions still order the messages within one history.
+
+Stored outboxes, marks and backups need no migration. Their messages have generation 0 and proposer 0, and their marks have only the sequence for all proposers.
+A shard that had jumped uses its `recovery_count` as its generation until the first draw. Otherwise a group with no entry since that jump would enqueue below a lost mark.
+
+| Option, by reasoning | Why not |
+|---|---|
+| Refuse enqueues while the map is provisional | Fixes only the first case, and stops all senders while another shard's majority is down |
+| A counter instead of a random value | A rollback repeats it |
+| The requester's random token as the generation | Built first. A delayed request can be answered a second time, which restores a used generation |
+| One row for each proposer, and no generation | Exact, and needs no detection of losses. But every restart and election adds a permanent row for each active pair of groups |
+| All generations in one row | With one site each reboot is a generation, and each delivery would rewrite all of them |
+| Give pending messages the new generation | Duplicates after a plain power loss: a delivered message stays in the outbox until its receipt commits |
+| Derive a merged map's generation from both branches | Every pair of maps has another result, so gossip need not converge |
+
+**Cost.** A mark's value grows from 12 bytes to 33, and to 96 after four changes of the sender's leader. Each generation adds one row for each pair of groups that uses it. Those rows
+are never deleted, because a restored disk can bring back messages of any generation.
+
+**What remains.** An undecided entry's message is still taken as applied if more than four proposers of the lost history have sent to the same receiver, all while its own leader was isolated.
+Only the unbounded option above removes that. The limits of `node recover` already cover it: the message was queued before the recovery.
+
+## Tests
+
+`MessageGenerationScenarioTest` has the three cases, of which all failed before, and pending messages of three generations. `MessageGenerationsTest` and `DeliveryMarksTest` cover rows, exports and data format 6.
+
+| Faulty variant | Failing cases |
+|---|---|
+| Messages have no generation | 7 |
+| Messages have no proposer | 1 |
+| A map of another branch causes no new generation | 2 |
+| A receipt is compared by its position only | 1 |
+| A predecessor is looked up only in its successor's generation | 1 |
+
+Proposers alone would pass the first case as it was reported, so its test restarts the leader before each of eight lost messages.

@@ -16,7 +16,7 @@ public final class NodeProcess {
     static final int FATAL_ERROR_STATUS = 70;
 
     static final int NAME_CACHE_SECONDS = 1;
-    private static final int MAX_METRICS_CONNECTIONS = 64;
+    
 
     private NodeProcess() {}
 
@@ -42,8 +42,6 @@ public final class NodeProcess {
         // With the defaults of 30 s and 10 s, a peer that returns at a new IP address stays unreachable for that long.
         Security.setProperty("networkaddress.cache.ttl", String.valueOf(NAME_CACHE_SECONDS));
         Security.setProperty("networkaddress.cache.negative.ttl", String.valueOf(NAME_CACHE_SECONDS));
-        // By default, connections to the metrics port could take every file descriptor.
-        System.setProperty("jdk.httpserver.maxConnections", String.valueOf(MAX_METRICS_CONNECTIONS));
     }
 
     /** Stops at once, with no shutdown hook: after a failed sync or a violated invariant, nothing more may be written. */
@@ -51,6 +49,7 @@ public final class NodeProcess {
         try {
             String threadName = Thread.currentThread().getName();
             LOGGER.log(Level.SEVERE, "Halting after a fatal error on thread " + threadName + ": " + failure, failure);
+LogFormatter.flushRecords();
         } finally {
             Runtime.getRuntime().halt(FATAL_ERROR_STATUS);
         }
@@ -60,6 +59,7 @@ public final class NodeProcess {
         try {
             server.close();
             LOGGER.info("The node has stopped");
+LogFormatter.flushRecords();
         } catch (IOException | RuntimeException e) {
             haltProcess(e);
         }

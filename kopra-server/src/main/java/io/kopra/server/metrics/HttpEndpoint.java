@@ -2,22 +2,54 @@ package io.kopra.server.metrics;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import io.kopra.client.config.Addresses;
+import io.kopra.client.config.Channels;
+import io.kopra.client.transport.FramedStream;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
-/** Serves {@code /metrics}, {@code /ready} and {@code /live} over plain HTTP. */
+/** Serves {@code /metrics}, {@code /ready} and {@code /live} over plain HTTP, with one request on each connection. */
 public final class HttpEndpoint implements AutoCloseable {
+    /** A further connection closes the oldest, so that stalled clients cannot block a probe. */
+    static final int MAX_CONNECTIONS = 64;
+
+    private static final int IDLE_TIMEOUT_SECONDS = 30;
     private static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
-    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
-    private final HttpServer server;
+    private final EventLoopGroup thread = Channels.createEventLoops("kopra-http", 1);
+
+    /** A scrape reads the store's statistics, which can block. */
+    private final ExecutorService scraper = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MAX_CONNECTIONS),
+        Thread.ofPlatform().name("kopra-scrape").daemon().factory(), new ThreadPoolExecutor.DiscardOldestPolicy());
+
+    private final SequencedSet<Channel> connections = new LinkedHashSet<>();
     private final NodeMonitor monitor;
     private final Supplier<String> metricsText;
 
@@ -25,48 +57,76 @@ public final class HttpEndpoint implements AutoCloseable {
         this.monitor = monitor;
         this.metricsText = metricsText;
         InetSocketAddress parsed = Addresses.parseAddress(address);
-        try {
-            server = HttpServer.create(new InetSocketAddress(parsed.getHostString(), parsed.getPort()), 0);
-        } catch (IOException e) {
-            throw new IOException("Cannot listen on the metrics address " + address + ": " + e.getMessage(), e);
+        ChannelFuture binding = new ServerBootstrap().group(thread).channel(EpollServerSocketChannel.class)
+            .childHandler(new ChannelInitializer<>() {
+                @Override
+                protected void initChannel(Channel connection) { acceptConnection(connection); }
+            })
+            .bind(parsed.getHostString(), parsed.getPort()).awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            close();
+            throw new IOException("Cannot listen on the metrics address " + address + ": " + FramedStream.describeFailure(binding.cause()), binding.cause());
         }
-        server.createContext("/", this::handleRequest);
-        server.setExecutor(executor);
-        server.start();
     }
 
     @Override
     public void close() {
-        server.stop(0);
-        executor.shutdown();
+        scraper.shutdown();
+        thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
-    private void handleRequest(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            switch (exchange.getRequestURI().getPath()) {
-                case "/metrics" -> sendText(exchange, HttpURLConnection.HTTP_OK, metricsText.get());
-                case "/ready" -> sendCheck(exchange, "ready", monitor.isReady());
-                case "/live" -> sendCheck(exchange, "live", monitor.isLive());
-                default -> sendText(exchange, HttpURLConnection.HTTP_NOT_FOUND, "Use /metrics, /ready or /live\n");
-            }
+    private void acceptConnection(Channel connection) {
+        if (connections.size() == MAX_CONNECTIONS) {
+            var _ = connections.removeFirst().close();
+        }
+        connections.add(connection);
+        connection.closeFuture().addListener(_ -> connections.remove(connection));
+        connection.pipeline().addLast(new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS), new HttpServerCodec(), new RequestHandler());
+    }
+
+    private void sendMetrics(Channel connection) {
+        try {
+            sendText(connection, HttpResponseStatus.OK, metricsText.get());
+        } catch (RuntimeException e) {
+            sendText(connection, HttpResponseStatus.INTERNAL_SERVER_ERROR, "Cannot read the metrics: " + e + "\n");
         }
     }
 
-    private void sendCheck(HttpExchange exchange, String property, boolean isTrue) throws IOException {
-        sendText(
-                exchange,
-                isTrue ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
-                "%s%s: state=%s\n"
-                        .formatted(
-                                isTrue ? "" : "not ",
-                                property,
-                                monitor.getStatus().getState()));
+    private void sendCheck(Channel connection, String property, boolean isTrue) {
+        sendText(connection, isTrue ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
+                "%s%s: state=%s\n".formatted(isTrue ? "" : "not ", property, monitor.getStatus().getState()));
     }
 
-    private static void sendText(HttpExchange exchange, int statusCode, String text) throws IOException {
-        byte[] body = text.getBytes(UTF_8);
-        exchange.getResponseHeaders().set("Content-Type", CONTENT_TYPE);
-        exchange.sendResponseHeaders(statusCode, body.length);
-        exchange.getResponseBody().write(body);
+    private static void sendText(Channel connection, HttpResponseStatus status, String text) {
+        FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(text.getBytes(UTF_8)));
+        response.headers().set(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE).set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
+            .setInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes());
+        connection.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    private final class RequestHandler extends SimpleChannelInboundHandler<HttpRequest> {
+        private boolean hasRequest;
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
+            Channel connection = context.channel();
+            if (hasRequest) {
+                // The codec keeps state for each pipelined request.
+                connection.config().setAutoRead(false);
+                return;
+            }
+            hasRequest = true;
+            switch (URI.create(request.uri()).getPath()) {
+                case "/metrics" -> scraper.execute(() -> sendMetrics(connection));
+                case "/ready" -> sendCheck(connection, "ready", monitor.isReady());
+                case "/live" -> sendCheck(connection, "live", monitor.isLive());
+                case null, default -> sendText(connection, HttpResponseStatus.NOT_FOUND, "Use /metrics, /ready or /live\n");
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+            var _ = context.close();
+        }
     }
 }

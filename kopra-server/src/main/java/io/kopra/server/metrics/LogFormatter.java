@@ -5,7 +5,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.gson.JsonObject;
 import io.kopra.storage.OpenDirectory;
 import java.util.Objects;
-import java.util.logging.ConsoleHandler;
+import java.util.logging.Handler;
 import java.util.logging.Formatter;
 import java.util.logging.LogManager;
 import java.util.logging.LogRecord;
@@ -27,8 +27,7 @@ public final class LogFormatter extends Formatter {
     /** Sends the process's logs to standard error in this format. */
     public static void installHandler(String nodeName) {
         LogManager.getLogManager().reset();
-        ConsoleHandler handler = new ConsoleHandler();
-        handler.setFormatter(new LogFormatter(nodeName));
+        Handler handler = new AsyncLogHandler(System.err, new LogFormatter(nodeName));
         // gRPC logs a stack trace for each stream of a broken connection, on the I/O thread that serves the others.
         RateLimiter grpcRate = RateLimiter.create(MAX_GRPC_RECORDS_PER_SECOND);
         handler.setFilter(logRecord ->
@@ -39,7 +38,12 @@ public final class LogFormatter extends Formatter {
         SHUTDOWN_LOGGER.addHandler(handler);
     }
 
-    @Override
+    /** Waits briefly until the records logged so far are written. */
+public static void flushRecords() {
+for (Handler handler : SHUTDOWN_LOGGER.getHandlers()) { handler.flush(); }
+}
+
+@Override
     public String format(LogRecord logRecord) {
         JsonObject line = new JsonObject();
         line.addProperty("time", logRecord.getInstant().toString());

@@ -39,6 +39,7 @@ public final class ChildMain {
     private final Set<ChildSession> sessions = ConcurrentHashMap.newKeySet();
     private final Path socketFile;
     private final Duration timeout;
+private final boolean isResident;
     private final Map<String, Procedure> procedures;
     private volatile long lastCallNanos;
 
@@ -48,12 +49,13 @@ public final class ChildMain {
     private ChildMain(String[] arguments) throws IOException {
         socketFile = Path.of(arguments[0]);
         timeout = Duration.parse(arguments[1]).multipliedBy(TIMEOUT_FACTOR);
-        procedures = Procedures.loadProcedures(
-                Arrays.stream(arguments).skip(2).map(Path::of).toList());
+        isResident = Boolean.parseBoolean(arguments[2]);
+procedures = Procedures.loadProcedures(
+                Arrays.stream(arguments).skip(3).map(Path::of).toList());
         lastCallNanos = System.nanoTime();
     }
 
-    /** The arguments are the socket file, the procedure timeout, and the jars. */
+    /** The arguments are the socket file, the procedure timeout, whether the process stays when idle, and the jars. */
     public static void main(String[] arguments) throws IOException {
         ChildMain child = new ChildMain(arguments);
         child.exitAfterTask(child::acceptCalls);
@@ -88,13 +90,19 @@ public final class ChildMain {
         }
     }
 
-    /** Returns when the process is idle, or when a call is overdue, which only an exit is certain to stop. */
+    /** Returns when a process that is not resident is idle, or when a call is overdue, which only an exit is certain to stop. */
     private boolean timeCalls() throws InterruptedException {
         boolean hasOverdueCall = false;
         Duration initializerTime = Duration.ZERO;
-        while (!hasOverdueCall
-                && (sessions.stream().anyMatch(ChildSession::isRunningCall)
-                        || System.nanoTime() - lastCallNanos < IDLE_TIMEOUT.toNanos())) {
+        boolean wasIdle = false;
+while (!hasOverdueCall) {
+boolean isIdle = sessions.stream().noneMatch(ChildSession::isRunningCall) && System.nanoTime() - lastCallNanos >= IDLE_TIMEOUT.toNanos();
+if (isIdle && !isResident) { break; }
+if (isIdle && !wasIdle) {
+// Returns the unused heap to the operating system.
+System.gc();
+}
+wasIdle = isIdle;
             Thread.sleep(TICK);
             if (isHeapFull()) {
                 Runtime.getRuntime().halt(ChildProcess.OUT_OF_MEMORY_STATUS);

@@ -22,7 +22,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.logging.Logger;
 
-/** A JVM that runs {@link ChildMain}. It exits when the node does, and after a minute without a call. */
+/** A JVM that runs {@link ChildMain}. It exits when the node does and, unless it is resident, after a minute without a call. */
 final class ChildProcess {
     /** The exit status of {@code -XX:+ExitOnOutOfMemoryError}. */
     static final int OUT_OF_MEMORY_STATUS = 3;
@@ -47,10 +47,10 @@ final class ChildProcess {
     private volatile boolean isStopped;
 
     /** Starts the process. {@link #awaitStart} waits until it accepts calls. */
-    ChildProcess(Settings settings) throws IOException {
+    ChildProcess(Settings settings, boolean isResident) throws IOException {
         this.settings = settings;
         socketFile = createSocketFilePath(Path.of(System.getProperty("java.io.tmpdir")));
-        ProcessBuilder builder = new ProcessBuilder(createCommand()).redirectErrorStream(true);
+        ProcessBuilder builder = new ProcessBuilder(createCommand(isResident)).redirectErrorStream(true);
         // The command has the options that a child needs. Others may bind the node's ports, or choose another
         // collector.
         builder.environment().keySet().removeAll(JVM_OPTION_VARIABLES);
@@ -169,7 +169,7 @@ final class ChildProcess {
                 .toList();
     }
 
-    private List<String> createCommand() {
+    private List<String> createCommand(boolean isResident) {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
@@ -179,14 +179,14 @@ final class ChildProcess {
                 // The old generation bounds the live memory, so it gets most of the heap.
                 "-XX:NewRatio=9",
                 // A failover starts this process when the machine has the least CPU time to spare.
-                "-XX:+UseSerialGC",
+                "-XX:+UseSerialGC", "-XX:-ShrinkHeapInSteps",
                 "-XX:-UsePerfData"));
         command.addAll(
                 selectInheritedOptions(ManagementFactory.getRuntimeMXBean().getInputArguments()));
         command.addAll(List.of(
                 ChildMain.class.getName(),
                 socketFile.toString(),
-                settings.procedureTimeout().toString()));
+                settings.procedureTimeout().toString(), String.valueOf(isResident)));
         settings.jars().forEach(jar -> command.add(jar.toString()));
         return command;
     }

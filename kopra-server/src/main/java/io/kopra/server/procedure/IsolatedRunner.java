@@ -1,5 +1,9 @@
 package io.kopra.server.procedure;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Executors;
+import java.util.Optional;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
@@ -27,7 +31,7 @@ import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.logging.Logger;
+
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,7 @@ final class IsolatedRunner {
     private static final int MAX_EXCLUSIVE_WAITERS = 8;
 
     private static final int MAX_FATAL_CALL_HASHES = 10_000;
+private static final int SUPERVISION_INTERVAL_SECONDS = 30;
 
     /** The throwable of a procedure in a child process. */
     private static final class ChildException extends RuntimeException {
@@ -73,7 +78,10 @@ final class IsolatedRunner {
             .<Integer, Boolean>build()
             .asMap());
 
-    private @Nullable ChildProcess sharedProcess;
+    private final ScheduledExecutorService supervisor = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("kopra-child-supervisor").daemon().factory());
+
+private volatile @Nullable String problem;
+private @Nullable ChildProcess sharedProcess;
     private @Nullable ChildProcess exclusiveProcess;
 
     IsolatedRunner(ChildProcess.Settings settings) {
@@ -114,30 +122,42 @@ final class IsolatedRunner {
         }
     }
 
-    /** Logs the cause if the process cannot start. Does not wait for it. */
-    void startSharedProcess() {
-        try {
-            ChildProcess _ = getSharedProcess();
-        } catch (IOException e) {
-            Logger.getLogger(IsolatedRunner.class.getPackageName())
-                    .severe("Cannot start a child process for procedures: " + e);
-        }
-    }
+/**
+ * Keeps the shared process running from now on. It is first needed during an outage, when an update of the JDK may
+ * have made a start impossible.
+ */
+void startSupervision() {
+Installation installation = Installation.readCurrentInstallation();
+var _ = supervisor.scheduleWithFixedDelay(() -> checkSharedProcess(installation), 0, SUPERVISION_INTERVAL_SECONDS, TimeUnit.SECONDS);
+}
 
-    synchronized void stopProcesses() {
+void checkSharedProcess(Installation installation) {
+try {
+getSharedProcess().awaitStart();
+problem = installation.findProblem().orElse(null);
+} catch (IOException | InterruptedException e) {
+problem = "cannot start a child process for procedures: " + e.getMessage();
+}
+}
+
+Optional<String> findProblem() { return Optional.ofNullable(problem); }
+
+synchronized void stopProcesses() {
+supervisor.shutdown();
         Stream.of(sharedProcess, exclusiveProcess).filter(Objects::nonNull).forEach(ChildProcess::stopProcess);
     }
 
     private synchronized ChildProcess getSharedProcess() throws IOException {
-        if (sharedProcess == null || !sharedProcess.isAlive()) {
-            sharedProcess = new ChildProcess(settings);
+        if (supervisor.isShutdown()) { throw new IOException("The node is stopping"); }
+if (sharedProcess == null || !sharedProcess.isAlive()) {
+            sharedProcess = new ChildProcess(settings, /* isResident= */ !settings.jars().isEmpty());
         }
         return sharedProcess;
     }
 
     private synchronized ChildProcess getExclusiveProcess() throws IOException {
         if (exclusiveProcess == null || !exclusiveProcess.isAlive()) {
-            exclusiveProcess = new ChildProcess(settings);
+            exclusiveProcess = new ChildProcess(settings, /* isResident= */ false);
         }
         return exclusiveProcess;
     }

@@ -1,5 +1,6 @@
 package io.kopra.server.procedure;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Procedure;
 import io.kopra.api.Transaction;
@@ -48,9 +49,7 @@ public final class Procedures implements Closeable {
                                 new ProcedureMetrics(name, registry),
                                 stateDirectory)));
         if (!jars.isEmpty()) {
-            // The first call that needs a child process may come during an outage, which is too late to learn of a
-            // failure.
-            isolatedRunner.startSharedProcess();
+isolatedRunner.startSupervision();
         }
     }
 
@@ -58,7 +57,10 @@ public final class Procedures implements Closeable {
         return Map.copyOf(proceduresByName);
     }
 
-    @Override
+    /** Returns why calls may fail in child processes. Any thread may call this. */
+public Optional<String> findProblem() { return isolatedRunner.findProblem(); }
+
+@Override
     public void close() throws IOException {
         for (SupervisedProcedure procedure : proceduresByName.values()) {
             procedure.close();

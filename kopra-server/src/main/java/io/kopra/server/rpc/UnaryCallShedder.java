@@ -25,10 +25,13 @@ import java.util.function.BooleanSupplier;
  * as a read, so refusals alone would saturate the node (journal/overload.md).
  */
 final class UnaryCallShedder extends Http2FrameListenerDecorator {
-    /** A poll that takes longer than this to read its sockets is behind, and refuses its remaining calls. */
+    /** A poll that takes longer than this to read its sockets is slow. During an overload, it refuses its remaining calls. */
     static final long MAX_POLL_NANOS = Duration.ofMillis(40).toNanos();
 
-    /** A poll admits at least this many calls, so that a pause of a lightly loaded node refuses none. */
+    /** An overload starts once every poll has been slow for this long, and ends after this long without a refusal. */
+static final long OVERLOAD_NANOS = Duration.ofMillis(500).toNanos();
+
+/** A poll admits at least this many calls, so that a pause of a lightly loaded node refuses none. */
     static final int MIN_CALLS_PER_POLL = 256;
 
     /** After a refusal the socket is not read for this long, so that its next calls share their system calls. */
@@ -164,13 +167,29 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
     private static final class Poll {
         private int callCount;
         private long startNanos;
+private boolean wasPreviousPollSlow;
+
+/** The start of the first of the consecutive slow polls, or else {@link #startNanos}. */
+private long delayStartNanos;
+
+private long overloadEndNanos = System.nanoTime();
 
         boolean admitCall(ChannelHandlerContext context) {
             if (callCount++ == 0) {
                 startNanos = System.nanoTime();
-                context.executor().execute(() -> callCount = 0);
-            }
-            return callCount <= MIN_CALLS_PER_POLL || System.nanoTime() - startNanos < MAX_POLL_NANOS;
-        }
+                if (!wasPreviousPollSlow ) { delayStartNanos = startNanos; }
+context.executor().execute(this::finishPoll); }
+if (callCount <= MIN_CALLS_PER_POLL) { return true; }
+long nowNanos = System.nanoTime();
+boolean isOverloaded = nowNanos - overloadEndNanos < 0 || nowNanos - delayStartNanos >= OVERLOAD_NANOS;
+if (!isOverloaded || nowNanos - startNanos < MAX_POLL_NANOS) { return true; }
+overloadEndNanos = nowNanos + OVERLOAD_NANOS;
+return false;
+}
+
+private void finishPoll() {
+wasPreviousPollSlow = callCount > MIN_CALLS_PER_POLL && System.nanoTime() - startNanos >= MAX_POLL_NANOS;
+callCount = 0;
+}
     }
 }

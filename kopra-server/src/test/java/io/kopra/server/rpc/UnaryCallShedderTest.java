@@ -1,5 +1,6 @@
 package io.kopra.server.rpc;
 
+import io.netty.util.concurrent.FastThreadLocal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.KopraGrpc;
@@ -26,6 +27,7 @@ class UnaryCallShedderTest {
     private Http2ConnectionHandler http2;
     private UnaryCallShedder shedder;
     private int admittedCount;
+private int streamCount;
 
     @BeforeEach
     void createShedder() throws Exception {
@@ -43,6 +45,7 @@ class UnaryCallShedderTest {
     @AfterEach
     void stopServer() throws InterruptedException {
         channel.finishAndReleaseAll();
+FastThreadLocal.removeAll();
         server.close();
     }
 
@@ -52,24 +55,31 @@ class UnaryCallShedderTest {
     }
 
     @Test
-    @KnownBug(name = "slow_poll_refuses_unary_calls", failure = "calls that an idle node refused")
     void admitsASmallBurstDespiteAPause() throws Exception {
         assertThat(runPausedPoll(500)).as("calls that an idle node refused").isZero();
     }
 
-    /** Reads {@code callCount} calls in one poll that pauses after the first, and returns the number refused. */
+    @Test
+void refusesCallsOnceEveryPollHasBeenSlowForLong() throws Exception {
+int refusedCount = 0;
+for (long nanos = 0; nanos <= UnaryCallShedder.OVERLOAD_NANOS; nanos += 2 * UnaryCallShedder.MAX_POLL_NANOS) { refusedCount = runPausedPoll(500); }
+assertThat(refusedCount).isEqualTo(500 - UnaryCallShedder.MIN_CALLS_PER_POLL);
+}
+
+/** Reads {@code callCount} calls in one poll that pauses after the first, and returns the number refused. */
     private int runPausedPoll(int callCount) throws Http2Exception, InterruptedException {
-        readCall(0);
+        admittedCount = 0;
+readCall();
         Thread.sleep(Duration.ofNanos(2 * UnaryCallShedder.MAX_POLL_NANOS));
         for (int callIndex = 1; callIndex < callCount; callIndex++) {
-            readCall(callIndex);
+            readCall();
         }
         channel.runPendingTasks();
         return callCount - admittedCount;
     }
 
-    private void readCall(int callIndex) throws Http2Exception {
-        int streamId = 2 * callIndex + 1;
+    private void readCall() throws Http2Exception {
+        int streamId = 2 * streamCount++ + 1;
         http2.connection().remote().createStream(streamId, false);
         Http2Headers headers = new DefaultHttp2Headers()
                 .path("/" + KopraGrpc.getExecuteMethod().getFullMethodName());

@@ -52,6 +52,9 @@ final class ClientConnection {
     /** The client runs on this machine, so a pause that this node's clock misses would stop the client's clock too. */
     private volatile boolean isLocal;
 
+/** Without a boot id, a client in another container of this machine would seem remote. */
+private volatile boolean hasSentBootId;
+
     ClientConnection(
             Channel socket,
             Credential credential,
@@ -100,16 +103,17 @@ final class ClientConnection {
         return credential;
     }
 
-    /** Takes the client's {@link BootId}, which shows a shared machine also across containers and proxies. */
+    /** Takes the client's {@link BootId}, which shows a shared machine also across containers and proxies. It is null if absent, and empty on other systems than Linux. */
     void recordBootId(@Nullable String bootId) {
         if (bootId != null && !bootId.isBlank() && bootId.strip().equals(BootId.VALUE)) {
             isLocal = true;
         }
+if (bootId != null) { hasSentBootId = true; }
     }
 
     /** Returns the evidence of the client's clock, if that is a second one. Only the socket's thread may call this. */
     ClockEvidence recordTimestamp(long sentNanos) {
-        return clock.recordMessage(isLocal && !trustsLocalClocks.getAsBoolean() ? 0 : sentNanos);
+        return clock.recordMessage((isLocal || !hasSentBootId) && !trustsLocalClocks.getAsBoolean() ? 0 : sentNanos);
     }
 
     /** Runs {@code task} at once if the caller is on the socket's thread. */

@@ -47,6 +47,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} does not complete syncs."
 
+      - alert: KopraNodeProblem
+        expr: kopra_problems > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The host or configuration of {{ $labels.instance }} needs a repair, which `kopra status` names."
+
       - alert: KopraStoreStuck
         expr: kopra_store_stuck == 1
         for: 1m

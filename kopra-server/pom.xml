@@ -6,6 +6,7 @@
   <description>Event loop, transport and services of a node</description>
 
   <dependencies>
+    <dependency><groupId>io.netty</groupId><artifactId>netty-tcnative-classes</artifactId></dependency>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-backup</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-client</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-storage</artifactId><version>${project.version}</version></dependency>

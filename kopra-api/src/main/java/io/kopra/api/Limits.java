@@ -1,6 +1,7 @@
 package io.kopra.api;
 
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Request;
 import java.time.Duration;
 
 /** The size limits of requests. A request past a limit is refused with {@code LIMIT_EXCEEDED}. */
@@ -64,7 +65,16 @@ public final class Limits {
     /** A backup's cut ends if its command has not renewed it for this long. */
     public static final Duration BACKUP_CUT_TIMEOUT = Duration.ofMinutes(30);
 
+    private static final int DEFAULT_TIMEOUT_MILLIS = 10_000;
+
     private Limits() {}
+
+    /** Returns the request's {@code timeout_millis}, or the default if that is 0. */
+    public static long getTimeoutMillis(Request request) {
+        return request.getTimeoutMillis() == 0
+                ? DEFAULT_TIMEOUT_MILLIS
+                : Integer.toUnsignedLong(request.getTimeoutMillis());
+    }
 
     /** Throws {@code LIMIT_EXCEEDED} if {@code value} is above {@code limit}. {@code name} includes the unit. */
     public static void checkLimit(String name, long value, long limit) {

@@ -163,10 +163,12 @@ public final class AdminClient implements AutoCloseable {
 
             @Override
             public void onError(Throwable failure) {
-                if (Status.fromThrowable(failure).getCode() == Status.Code.UNAUTHENTICATED) {
+                Status status = Status.fromThrowable(failure);
+                if (status.getCode() == Status.Code.UNAUTHENTICATED
+                        || (status.getCode() == Status.Code.UNAVAILABLE && status.getCause() != null)) {
                     discardChannel(address, channel);
                 }
-                result.completeExceptionally(convertStatus(address, Status.fromThrowable(failure)));
+                result.completeExceptionally(convertStatus(address, status));
             }
 
             @Override
@@ -195,7 +197,7 @@ public final class AdminClient implements AutoCloseable {
         return channel;
     }
 
-    /** The channel's certificate has expired, and the next channel uses the renewed files. */
+    /** The channel's certificate may have expired, and the next channel uses the renewed files. */
     private synchronized void discardChannel(String address, ManagedChannel channel) {
         channelsByAddress.remove(address, channel);
         channel.shutdown();

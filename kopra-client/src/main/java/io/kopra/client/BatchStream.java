@@ -86,12 +86,13 @@ final class BatchStream extends FramedStream {
         this.listener = listener;
     }
 
-    void sendHello(StreamKind kind) {
+    void sendHello(StreamKind kind, String nodeAddress) {
         getChannel().config().setWriteBufferWaterMark(UNWRITTEN_BYTES);
         sendFrame(
                 FrameType.HELLO,
                 StreamHello.newBuilder()
                         .setKind(kind)
+                        .setCalledAddress(nodeAddress)
                         .setVersion(ClientProtocol.VERSION)
                         .setBootId(BootId.VALUE)
                         .build());

@@ -224,7 +224,7 @@ final class NodeEndpoint implements BatchStream.Listener {
 
     private BatchStream openStream(StreamKind kind) {
         BatchStream stream = new BatchStream(channels.describeNode(address), flushScheduler, this);
-        channels.connectStream(stream, address, () -> stream.sendHello(kind));
+        channels.connectStream(stream, address, () -> stream.sendHello(kind, address));
         return stream;
     }
 

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
-import io.kopra.core.environment.HeapSyncWatermark;
 import io.kopra.core.environment.SyncWatermark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +13,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
@@ -26,6 +26,8 @@ import java.nio.file.attribute.UserPrincipal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,11 @@ public final class MappedSyncWatermark implements SyncWatermark {
     /** The link of the file that the first sync replaces, or null if there is none to replace. */
     private @Nullable Path pendingLink;
 
+    /** The link of the file that this process has created, or has tried to. */
+    private @Nullable Path ownLink;
+
+    private @Nullable String problem;
+
     /** {@code containerName} tells apart the processes of a host to which one path names different directories. */
     MappedSyncWatermark(Path dataDirectory, String containerName, int maxOrphanCount) {
         this.maxOrphanCount = maxOrphanCount;
@@ -70,15 +77,15 @@ public final class MappedSyncWatermark implements SyncWatermark {
     }
 
     /** Opens the watermark of a locked data directory. If the host offers no such memory, it ends with this process. */
-    static SyncWatermark openWatermark(Path dataDirectory) {
+    static MappedSyncWatermark openWatermark(Path dataDirectory) {
         try {
             return new MappedSyncWatermark(
                     dataDirectory,
                     Files.readString(HOST_NAME_FILE) + Files.readSymbolicLink(MOUNT_NAMESPACE_LINK),
                     MAX_ORPHAN_COUNT);
         } catch (IOException e) {
-            logFailure(e);
-            return new HeapSyncWatermark();
+            // The name only selects the orphans to delete.
+            return new MappedSyncWatermark(dataDirectory, "", MAX_ORPHAN_COUNT);
         }
     }
 
@@ -92,10 +99,11 @@ public final class MappedSyncWatermark implements SyncWatermark {
     public void selectMember(String clusterId, int memberId, String address) {
         try {
             Path link = resolveLink(clusterId, memberId, address);
+            checkFileSystem(createDirectory());
             pendingLink = link;
             memory = readFile(link);
         } catch (IOException e) {
-            logFailure(e);
+            problem = describeFailure(e);
         }
     }
 
@@ -121,12 +129,37 @@ public final class MappedSyncWatermark implements SyncWatermark {
         }
     }
 
+    /** Creates the file again if it was deleted, as systemd's {@code RemoveIPC} does. Called on the event loop. */
+    void restoreFile() {
+        if (ownLink != null && Files.notExists(resolveFile(ownLink))) {
+            replaceFile(ownLink);
+            if (problem == null) {
+                LOGGER.warning("Restored the missing sync watermark " + resolveFile(ownLink));
+            }
+        }
+    }
+
+    Optional<String> findProblem() {
+        return Optional.ofNullable(problem);
+    }
+
+    /** A watermark on a disk could be rolled back together with the data directory. */
+    static void checkFileSystem(Path directory) throws IOException {
+        String type = Files.getFileStore(directory).type();
+        if (!type.equals("tmpfs") && !type.equals("ramfs")) {
+            throw new IOException("%s is on a file system of type %s, expected tmpfs".formatted(directory, type));
+        }
+    }
+
     /** Two processes of one member thus never write one file, and one that never runs leaves the other's watermark alone. */
     private void replaceFile(Path link) {
+        ownLink = link;
+        problem = null;
+        Path newFile = null;
         try {
             long containerId = computeHash(containerName).asLong();
             memory.setAtIndex(ValueLayout.JAVA_LONG, CONTAINER_ID_INDEX, containerId);
-            Path newFile = Files.createTempFile(link.getParent(), null, null);
+            newFile = Files.createTempFile(createDirectory(), null, null);
             // Allocates the page now. On a full file system, a store to a hole would raise SIGBUS.
             Files.write(newFile, memory.toArray(ValueLayout.JAVA_BYTE));
             try (FileChannel file = FileChannel.open(newFile, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
@@ -140,9 +173,12 @@ public final class MappedSyncWatermark implements SyncWatermark {
                             && readFile(other).getAtIndex(ValueLayout.JAVA_LONG, CONTAINER_ID_INDEX) == containerId,
                     maxOrphanCount);
         } catch (IOException e) {
-            logFailure(e);
+            problem = describeFailure(e);
             try {
                 deleteFiles(link);
+                if (newFile != null) {
+                    Files.deleteIfExists(newFile);
+                }
             } catch (IOException deletionFailure) {
                 throw new UncheckedIOException("Cannot delete the outdated sync watermark " + link, deletionFailure);
             }
@@ -214,8 +250,14 @@ public final class MappedSyncWatermark implements SyncWatermark {
         return Hashing.sha256().hashString(text, UTF_8);
     }
 
-    private static void logFailure(IOException failure) {
-        LOGGER.warning("Cannot keep the sync watermark in %s, so each restart waits for peers as a reboot does: %s"
-                .formatted(MEMORY_FILE_SYSTEM, failure));
+    private static String describeFailure(IOException failure) {
+        return "cannot keep the sync watermark in %s, so each restart waits for peers as a reboot does: %s"
+                .formatted(
+                        MEMORY_FILE_SYSTEM,
+                        failure instanceof FileSystemException fileFailure
+                                ? Objects.requireNonNullElse(
+                                        fileFailure.getReason(),
+                                        failure.getClass().getSimpleName())
+                                : failure.getMessage());
     }
 }

@@ -3,6 +3,7 @@ package io.kopra.server;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.DataLossHandler;
 import io.kopra.core.environment.Environment;
@@ -39,11 +40,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.logging.Logger;
+import java.util.stream.Stream;
 
 /**
  * One {@link Node} with its storage, event loop and connections. After data loss the process replaces all of it, so no
@@ -62,6 +63,7 @@ final class NodeInstance {
     private final NodeMonitor monitor;
     private final TrafficCounters traffic = new TrafficCounters();
     private final LocalClockTrust localClockTrust;
+    private final MappedSyncWatermark syncWatermark;
     private final Reactor reactor;
     private final PeerNetwork network;
     private final DiskStorage storage;
@@ -69,7 +71,6 @@ final class NodeInstance {
     private final RequestQueue requests;
     private final RpcServer rpcServer;
     private long nextStatusNanos;
-    private CompletableFuture<?> slowRequestLogging = CompletableFuture.allOf();
 
     /**
      * Recovers from the data directory and starts to serve.
@@ -95,6 +96,8 @@ final class NodeInstance {
         this.failureHandler = failureHandler;
         monitor = resources.getMonitor();
         localClockTrust = new LocalClockTrust(config);
+        syncWatermark =
+                MappedSyncWatermark.openWatermark(resources.getDataDirectory().getPath());
         this.reactor = reactor;
         NodeTls tls = resources.getTls();
         PeerDialer dialer =
@@ -138,7 +141,11 @@ final class NodeInstance {
     /** Refuses new client requests and waits briefly for the running ones. */
     void drainRequests() throws InterruptedException {
         monitor.recordDraining();
-        reactor.submitEvent(Priority.CONTROL, () -> rpcServer.setServing(false));
+        reactor.submitEvent(Priority.CONTROL, () -> {
+            rpcServer.setServing(false);
+            restoreSyncWatermark(node.getStatus());
+        });
+        rpcServer.drainGrpcConnections();
         if (!requests.drainRequests(DRAIN_TIMEOUT)) {
             LOGGER.warning("Stopping with requests that did not end within " + DRAIN_TIMEOUT);
         }
@@ -178,7 +185,7 @@ final class NodeInstance {
                 SystemClock.INSTANCE,
                 new SplittableRandom(new SecureRandom().nextLong()),
                 storage,
-                MappedSyncWatermark.openWatermark(resources.getDataDirectory().getPath()),
+                syncWatermark,
                 network,
                 reactor.getWorkers(),
                 new DataLossHandler() {
@@ -252,7 +259,8 @@ final class NodeInstance {
         if (nowNanos >= nextStatusNanos) {
             NodeStatus status = readStatus().build();
             monitor.publishStatus(status);
-            logSlowRequests();
+            node.drainSlowRequests().forEach(LOGGER::info);
+            restoreSyncWatermark(status);
             rpcServer.setServing(monitor.isReady());
             nextStatusNanos = nowNanos
                     + (status.getState() == NodeState.RUNNING ? STATUS_INTERVAL_NANOS : STARTING_STATUS_INTERVAL_NANOS);
@@ -260,11 +268,10 @@ final class NodeInstance {
         return Math.min(dueNanos, nextStatusNanos);
     }
 
-    /** The log may be on the disk that made the requests slow, so the event loop does not write it. */
-    private void logSlowRequests() {
-        List<String> lines = slowRequestLogging.isDone() ? node.drainSlowRequests() : List.of();
-        if (!lines.isEmpty()) {
-            slowRequestLogging = CompletableFuture.runAsync(() -> lines.forEach(LOGGER::info));
+    /** A grant shows that no later process of this member has run, whose watermark the deleted file could have been. */
+    private void restoreSyncWatermark(NodeStatus status) {
+        if (status.getPeersCount() == 0 || status.getPeersList().stream().anyMatch(PeerStatus::getHasGrant)) {
+            syncWatermark.restoreFile();
         }
     }
 
@@ -282,12 +289,15 @@ final class NodeInstance {
         return node.getStatus().toBuilder()
                 .addAllProblems(listProblems())
                 .putAllCounters(traffic.getTotals())
+                .putCounters("failed_handshakes", rpcServer.getFailedHandshakeCount())
                 .putCounters("loop_iterations", reactor.getIterationCount())
                 .putCounters("loop_delays", reactor.getDelayCount());
     }
 
     private List<String> listProblems() {
-        return localClockTrust.findProblem().stream().toList();
+        return Stream.of(localClockTrust.findProblem(), syncWatermark.findProblem(), resources.findProblem())
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     /** Metrics leave these out: the JVM's own meters have them, and the heap sizes are not totals. */

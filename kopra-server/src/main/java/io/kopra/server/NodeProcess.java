@@ -16,7 +16,6 @@ public final class NodeProcess {
     static final int FATAL_ERROR_STATUS = 70;
 
     static final int NAME_CACHE_SECONDS = 1;
-    
 
     private NodeProcess() {}
 
@@ -49,7 +48,7 @@ public final class NodeProcess {
         try {
             String threadName = Thread.currentThread().getName();
             LOGGER.log(Level.SEVERE, "Halting after a fatal error on thread " + threadName + ": " + failure, failure);
-LogFormatter.flushRecords();
+            LogFormatter.flushRecords();
         } finally {
             Runtime.getRuntime().halt(FATAL_ERROR_STATUS);
         }
@@ -59,7 +58,7 @@ LogFormatter.flushRecords();
         try {
             server.close();
             LOGGER.info("The node has stopped");
-LogFormatter.flushRecords();
+            LogFormatter.flushRecords();
         } catch (IOException | RuntimeException e) {
             haltProcess(e);
         }

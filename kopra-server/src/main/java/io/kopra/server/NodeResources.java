@@ -38,7 +38,7 @@ final class NodeResources implements Closeable {
     NodeResources(NodeConfig config, Supplier<Optional<StorageStatistics>> storageStatistics) throws IOException {
         Compression.loadLibrary();
         TlsFiles tlsFiles = config.network().tls();
-        tls = tlsFiles == null ? null : new NodeTls(tlsFiles);
+        tls = tlsFiles == null ? null : new NodeTls(tlsFiles, config.network().address());
         dataDirectory = closer.register(DataDirectory.open(config.storage().dataDirectory()));
         try {
             String metricsAddress = config.network().metricsAddress();
@@ -78,6 +78,10 @@ final class NodeResources implements Closeable {
 
     Map<String, Procedure> getProcedures() {
         return procedures.getProceduresByName();
+    }
+
+    Optional<String> findProblem() {
+        return procedures.findProblem();
     }
 
     DataDirectory getDataDirectory() {

@@ -1,6 +1,7 @@
 package io.kopra.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kopra.core.environment.SyncWatermark;
 import java.io.IOException;
@@ -34,6 +35,26 @@ class MappedSyncWatermarkTest {
         assertWatermark(openWatermark(dataDirectory, 1), 7, 100);
         MappedSyncWatermark.deleteWatermark(dataDirectory);
         assertThat(openWatermark(dataDirectory, 1).getRunId()).isZero();
+    }
+
+    @Test
+    void restoresADeletedFileAndKeepsItCurrent() throws IOException {
+        MappedSyncWatermark watermark = MappedSyncWatermark.openWatermark(dataDirectory);
+        watermark.selectMember(clusterId, 1, ADDRESS);
+        watermark.recordSync(7, 99);
+        MappedSyncWatermark.deleteWatermark(dataDirectory);
+
+        watermark.restoreFile();
+
+        assertWatermark(openWatermark(dataDirectory, 1), 7, 99);
+        watermark.recordSync(7, 100);
+        assertWatermark(openWatermark(dataDirectory, 1), 7, 100);
+    }
+
+    @Test
+    void refusesAFileSystemOtherThanTmpfs() {
+        assertThatThrownBy(() -> MappedSyncWatermark.checkFileSystem(Path.of("/proc")))
+                .hasMessageContaining("expected tmpfs");
     }
 
     @Test

@@ -13,12 +13,16 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of every gRPC channel to a node. The transport is epoll on Linux x86-64, and NIO elsewhere. */
 public final class Channels {
     /** Allows 180 MB/s on a link with a round trip of 90 ms. */
     public static final int FLOW_CONTROL_WINDOW_BYTES = 16 << 20;
+
+    /** The minimum that gRPC allows. A connection that then answers no ping for 20 s is closed. */
+    private static final int KEEPALIVE_SECONDS = 10;
 
     private Channels() {}
 
@@ -46,6 +50,7 @@ public final class Channels {
                 .channelType(getSocketType())
                 .directExecutor()
                 .disableRetry()
+                .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .disableServiceConfigLookUp()
                 .proxyDetector(address -> null)
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)

@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.List;
@@ -41,6 +42,20 @@ public final class PemFiles {
             return CertificateUtils.getPrivateKey(input);
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException("Key file " + file + " is not an unencrypted PKCS #8 key: " + e.getMessage(), e);
+        }
+    }
+
+    public static boolean isMatchingPair(X509Certificate certificate, PrivateKey key) {
+        try {
+            Signature signature =
+                    Signature.getInstance(key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
+            signature.initSign(key);
+            byte[] signatureBytes = signature.sign();
+            signature.initVerify(certificate.getPublicKey());
+            return signature.verify(signatureBytes);
+        } catch (GeneralSecurityException e) {
+            // The certificate has a key of another type.
+            return false;
         }
     }
 

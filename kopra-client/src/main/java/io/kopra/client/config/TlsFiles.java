@@ -5,6 +5,8 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -37,14 +39,24 @@ public record TlsFiles(Path ca, Path certificate, Path key) {
     /** Reads the files. The context verifies a node's certificate against the host of the node's address. */
     public SslContext createClientContext() {
         try {
+            X509Certificate[] chain = PemFiles.readCertificates(certificate);
             // Given the files, Netty would initialize Bouncy Castle if it is on the class path, which takes 0.5 s.
             return GrpcSslContexts.forClient()
                     .trustManager(PemFiles.readCertificates(ca))
-                    .keyManager(PemFiles.readPrivateKey(key), PemFiles.readCertificates(certificate))
+                    .keyManager(readMatchingKey(chain[0]), chain)
                     .build();
         } catch (IOException | IllegalArgumentException exception) {
             throw new ConfigException("Cannot load the TLS files: " + exception.getMessage(), exception);
         }
+    }
+
+    /** Throws unless the key belongs to {@code leaf}. BoringSSL would compare them only in each handshake. */
+    public PrivateKey readMatchingKey(X509Certificate leaf) throws IOException {
+        PrivateKey privateKey = PemFiles.readPrivateKey(key);
+        if (!PemFiles.isMatchingPair(leaf, privateKey)) {
+            throw new IOException("Certificate %s does not match the key in %s".formatted(certificate, key));
+        }
+        return privateKey;
     }
 
     private static TlsFiles parseFiles(YamlNode tls) {

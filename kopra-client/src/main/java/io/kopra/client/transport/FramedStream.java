@@ -29,6 +29,7 @@ public abstract class FramedStream extends ByteToMessageDecoder {
     private final int maxPayloadBytes;
     private @Nullable Channel channel;
     private boolean isClosed;
+    private @Nullable Runnable connectFailureHandler;
 
     protected FramedStream(int maxPayloadBytes) {
         this.maxPayloadBytes = maxPayloadBytes;
@@ -69,6 +70,11 @@ public abstract class FramedStream extends ByteToMessageDecoder {
         return cause instanceof ClosedChannelException
                 ? CLOSED_CAUSE
                 : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    }
+
+    /** {@code handler} runs if the stream closes before the other end has sent its hello. */
+    final void setConnectFailureHandler(Runnable handler) {
+        connectFailureHandler = handler;
     }
 
     public final Channel getChannel() {
@@ -123,6 +129,9 @@ public abstract class FramedStream extends ByteToMessageDecoder {
             return;
         }
         isClosed = true;
+        if (connectFailureHandler != null) {
+            connectFailureHandler.run();
+        }
         if (channel != null && channel.isOpen()) {
             // Skips the TLS handler, which would wait for the other end to read.
             channel.pipeline().firstContext().close();
@@ -188,6 +197,7 @@ public abstract class FramedStream extends ByteToMessageDecoder {
             if (type == FrameType.ERROR) {
                 handleError(RequestError.parseFrom(payload));
             } else {
+                connectFailureHandler = null;
                 handleFrame(type, payload);
             }
         } catch (IOException e) {

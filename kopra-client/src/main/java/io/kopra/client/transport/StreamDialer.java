@@ -1,9 +1,9 @@
 package io.kopra.client.transport;
 
-import com.google.common.net.InetAddresses;
 import io.kopra.client.config.Addresses;
 import io.kopra.client.config.Channels;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -11,12 +11,9 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +27,6 @@ public record StreamDialer(EventLoop eventLoop, @Nullable SslContext sslContext,
     /** Covers a node that has just started on a busy machine. */
     public static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
 
-    /** A name lookup blocks its thread. */
-    private static final Executor RESOLVER =
-            Executors.newCachedThreadPool(new DefaultThreadFactory("kopra-resolver", true));
-
     /**
      * Runs {@code onConnected} after the TLS handshake, or else closes {@code stream} with the cause. Both happen in a
      * later task of the event loop.
@@ -46,19 +39,33 @@ public record StreamDialer(EventLoop eventLoop, @Nullable SslContext sslContext,
     public void connectStream(FramedStream stream, String nodeAddress, String dialAddress, Runnable onConnected) {
         InetSocketAddress node = Addresses.parseAddress(nodeAddress);
         InetSocketAddress target = Addresses.parseAddress(dialAddress);
-        Executor resolver = InetAddresses.isInetAddress(target.getHostString()) ? Runnable::run : RESOLVER;
-        CompletableFuture.supplyAsync(() -> new InetSocketAddress(target.getHostString(), target.getPort()), resolver)
-                .thenAcceptAsync(resolved -> connectSocket(stream, node, resolved, onConnected), eventLoop);
+        HostResolver resolver = HostResolver.getResolver(target);
+        resolver.resolveHost()
+                .thenAcceptAsync(
+                        addresses -> {
+                            if (addresses.isEmpty()) {
+                                stream.closeStream("cannot resolve the host name " + target.getHostString());
+                            } else if (!stream.isClosed()) {
+                                InetAddress address = addresses.get(0);
+                                stream.setConnectFailureHandler(() -> resolver.recordFailure(address));
+                                connectSocket(
+                                        stream, node, new InetSocketAddress(address, target.getPort()), onConnected);
+                            }
+                        },
+                        eventLoop);
+    }
+
+    /** Returns a handler that accepts only a certificate for the host of {@code node}. */
+    public static SslHandler createTlsHandler(SslContext context, ByteBufAllocator allocator, InetSocketAddress node) {
+        SslHandler handler = context.newHandler(allocator, node.getHostString(), node.getPort());
+        SSLParameters parameters = handler.engine().getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        handler.engine().setSSLParameters(parameters);
+        return handler;
     }
 
     private void connectSocket(
             FramedStream stream, InetSocketAddress node, InetSocketAddress target, Runnable onConnected) {
-        if (target.isUnresolved()) {
-            stream.closeStream("cannot resolve the host name " + target.getHostString());
-        }
-        if (stream.isClosed()) {
-            return;
-        }
         ChannelFuture connection = new Bootstrap()
                 .group(eventLoop)
                 .channel(Channels.getSocketType())
@@ -80,10 +87,7 @@ public record StreamDialer(EventLoop eventLoop, @Nullable SslContext sslContext,
             return;
         }
         Channel channel = stream.getChannel();
-        SslHandler tls = sslContext.newHandler(channel.alloc(), node.getHostString(), node.getPort());
-        SSLParameters parameters = tls.engine().getSSLParameters();
-        parameters.setEndpointIdentificationAlgorithm("HTTPS");
-        tls.engine().setSSLParameters(parameters);
+        SslHandler tls = createTlsHandler(sslContext, channel.alloc(), node);
         tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
         channel.pipeline().addFirst(tls);
         continueAfter(tls.handshakeFuture(), stream, onConnected);

@@ -1,6 +1,7 @@
 package io.kopra.core.node;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.Limits;
 import io.kopra.api.proto.Response;
 import io.kopra.core.catchup.BackgroundRepair;
 import io.kopra.core.catchup.BulkPacer;
@@ -134,8 +135,6 @@ final class Roles {
     private final WatchService watches;
 
     /** The timeout of a request that names none. */
-    private static final int DEFAULT_TIMEOUT_MILLIS = 10_000;
-
     Roles(
             NodeRuntime runtime,
             Topology topology,
@@ -342,9 +341,7 @@ final class Roles {
 
     /** Executes a valid call that starts at this node. */
     void submitCall(Call call, Consumer<Response> onResponse) {
-        long timeoutMillis = Integer.toUnsignedLong(call.getRequest().getTimeoutMillis());
-        long deadlineNanos =
-                runtime.getNowNanos() + (timeoutMillis == 0 ? DEFAULT_TIMEOUT_MILLIS : timeoutMillis) * 1_000_000;
+        long deadlineNanos = runtime.getNowNanos() + Limits.getTimeoutMillis(call.getRequest()) * 1_000_000;
         calls.admitCall(
                 call,
                 new PendingCall.Origin(localVoter.getSite(), 0, deadlineNanos, call.getClockEvidence(), null),

@@ -17,7 +17,8 @@ final class AsyncLogHandler extends Handler {
     static final int MAX_QUEUED_CHARS = 1 << 20;
     private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(1);
 
-    private final Executor writer = Executors.newSingleThreadExecutor(Thread.ofPlatform().name("kopra-log").daemon().factory());
+    private final Executor writer = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("kopra-log").daemon().factory());
     private final AtomicLong queuedChars = new AtomicLong();
     private final AtomicLong unreportedDropCount = new AtomicLong();
     private final PrintStream output;
@@ -29,7 +30,9 @@ final class AsyncLogHandler extends Handler {
 
     @Override
     public void publish(LogRecord logRecord) {
-        if (!isLoggable(logRecord)) { return; }
+        if (!isLoggable(logRecord)) {
+            return;
+        }
         if (queuedChars.get() >= MAX_QUEUED_CHARS) {
             unreportedDropCount.incrementAndGet();
             return;
@@ -42,8 +45,11 @@ final class AsyncLogHandler extends Handler {
     private void writeLine(String line) {
         output.print(line);
         if (queuedChars.addAndGet(-line.length()) == 0 && unreportedDropCount.get() > 0) {
-            output.print(getFormatter().format(new LogRecord(Level.WARNING,
-                "Dropped log records, because standard error was blocked: recordCount=" + unreportedDropCount.getAndSet(0))));
+            output.print(getFormatter()
+                    .format(new LogRecord(
+                            Level.WARNING,
+                            "Dropped log records, because standard error was blocked: recordCount="
+                                    + unreportedDropCount.getAndSet(0))));
         }
         output.flush();
     }

@@ -46,8 +46,14 @@ public final class HttpEndpoint implements AutoCloseable {
     private final EventLoopGroup thread = Channels.createEventLoops("kopra-http", 1);
 
     /** A scrape reads the store's statistics, which can block. */
-    private final ExecutorService scraper = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MAX_CONNECTIONS),
-        Thread.ofPlatform().name("kopra-scrape").daemon().factory(), new ThreadPoolExecutor.DiscardOldestPolicy());
+    private final ExecutorService scraper = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_CONNECTIONS),
+            Thread.ofPlatform().name("kopra-scrape").daemon().factory(),
+            new ThreadPoolExecutor.DiscardOldestPolicy());
 
     private final SequencedSet<Channel> connections = new LinkedHashSet<>();
     private final NodeMonitor monitor;
@@ -57,15 +63,23 @@ public final class HttpEndpoint implements AutoCloseable {
         this.monitor = monitor;
         this.metricsText = metricsText;
         InetSocketAddress parsed = Addresses.parseAddress(address);
-        ChannelFuture binding = new ServerBootstrap().group(thread).channel(EpollServerSocketChannel.class)
-            .childHandler(new ChannelInitializer<>() {
-                @Override
-                protected void initChannel(Channel connection) { acceptConnection(connection); }
-            })
-            .bind(parsed.getHostString(), parsed.getPort()).awaitUninterruptibly();
+        ChannelFuture binding = new ServerBootstrap()
+                .group(thread)
+                .channel(EpollServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel connection) {
+                        acceptConnection(connection);
+                    }
+                })
+                .bind(parsed.getHostString(), parsed.getPort())
+                .awaitUninterruptibly();
         if (!binding.isSuccess()) {
             close();
-            throw new IOException("Cannot listen on the metrics address " + address + ": " + FramedStream.describeFailure(binding.cause()), binding.cause());
+            throw new IOException(
+                    "Cannot listen on the metrics address " + address + ": "
+                            + FramedStream.describeFailure(binding.cause()),
+                    binding.cause());
         }
     }
 
@@ -81,7 +95,9 @@ public final class HttpEndpoint implements AutoCloseable {
         }
         connections.add(connection);
         connection.closeFuture().addListener(_ -> connections.remove(connection));
-        connection.pipeline().addLast(new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS), new HttpServerCodec(), new RequestHandler());
+        connection
+                .pipeline()
+                .addLast(new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS), new HttpServerCodec(), new RequestHandler());
     }
 
     private void sendMetrics(Channel connection) {
@@ -93,14 +109,23 @@ public final class HttpEndpoint implements AutoCloseable {
     }
 
     private void sendCheck(Channel connection, String property, boolean isTrue) {
-        sendText(connection, isTrue ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
-                "%s%s: state=%s\n".formatted(isTrue ? "" : "not ", property, monitor.getStatus().getState()));
+        sendText(
+                connection,
+                isTrue ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
+                "%s%s: state=%s\n"
+                        .formatted(
+                                isTrue ? "" : "not ",
+                                property,
+                                monitor.getStatus().getState()));
     }
 
     private static void sendText(Channel connection, HttpResponseStatus status, String text) {
-        FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(text.getBytes(UTF_8)));
-        response.headers().set(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE).set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
-            .setInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes());
+        FullHttpResponse response =
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(text.getBytes(UTF_8)));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE)
+                .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, response.content().readableBytes());
         connection.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
     }
 
@@ -120,7 +145,8 @@ public final class HttpEndpoint implements AutoCloseable {
                 case "/metrics" -> scraper.execute(() -> sendMetrics(connection));
                 case "/ready" -> sendCheck(connection, "ready", monitor.isReady());
                 case "/live" -> sendCheck(connection, "live", monitor.isLive());
-                case null, default -> sendText(connection, HttpResponseStatus.NOT_FOUND, "Use /metrics, /ready or /live\n");
+                case null, default ->
+                    sendText(connection, HttpResponseStatus.NOT_FOUND, "Use /metrics, /ready or /live\n");
             }
         }
 

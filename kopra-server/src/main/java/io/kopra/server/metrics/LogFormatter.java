@@ -5,8 +5,8 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.gson.JsonObject;
 import io.kopra.storage.OpenDirectory;
 import java.util.Objects;
-import java.util.logging.Handler;
 import java.util.logging.Formatter;
+import java.util.logging.Handler;
 import java.util.logging.LogManager;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
@@ -39,11 +39,13 @@ public final class LogFormatter extends Formatter {
     }
 
     /** Waits briefly until the records logged so far are written. */
-public static void flushRecords() {
-for (Handler handler : SHUTDOWN_LOGGER.getHandlers()) { handler.flush(); }
-}
+    public static void flushRecords() {
+        for (Handler handler : SHUTDOWN_LOGGER.getHandlers()) {
+            handler.flush();
+        }
+    }
 
-@Override
+    @Override
     public String format(LogRecord logRecord) {
         JsonObject line = new JsonObject();
         line.addProperty("time", logRecord.getInstant().toString());

@@ -104,6 +104,7 @@ public final class NodeMetrics implements AutoCloseable {
     }
 
     private void registerStatusMeters() {
+        registerGauge("problems", () -> monitor.getStatus().getProblemsCount());
         registerGauge("ready", () -> toNumber(monitor.isReady()));
         registerStatusGauge("shard.map.version", NodeStatus::getShardMapVersion);
         registerStatusGauge("shards", NodeStatus::getShardCount);

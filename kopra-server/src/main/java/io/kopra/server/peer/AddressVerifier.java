@@ -43,17 +43,22 @@ final class AddressVerifier {
         ownerIdsByAddress.put(address, ownerId);
     }
 
+    /** Returns whether {@code candidateId} is the process that has last answered at {@code address}. */
+    boolean isOwner(String address, long candidateId) {
+        return Objects.equals(ownerIdsByAddress.get(address), candidateId);
+    }
+
     /** Passes null or the reason for a refusal to {@code onResult}, on {@code thread}, which is the current one. */
     void verifyCaller(StreamHello hello, EventLoop thread, Consumer<@Nullable String> onResult) {
         String address = hello.getCallerAddress();
-        if (address.isEmpty() || Objects.equals(ownerIdsByAddress.get(address), hello.getProcessId())) {
+        if (address.isEmpty() || isOwner(address, hello.getProcessId())) {
             onResult.accept(null);
         } else {
             new Probe(hello, thread, onResult).connectProbe(thread);
         }
     }
 
-    /** A connection that only reads the hello of the caller's address. It names no address, so it causes no probe in return. */
+    /** A connection that only reads the hello of the caller's address. It names no caller address, so it causes no probe in return. */
     private final class Probe extends FramedStream {
         private static final int MAX_HELLO_BYTES = 64 << 10;
 
@@ -82,7 +87,9 @@ final class AddressVerifier {
                         thread,
                         (_, _) -> sendFrame(
                                 FrameType.HELLO,
-                                PeerProtocol.createHello(Lane.BULK).build()));
+                                PeerProtocol.createHello(Lane.BULK)
+                                        .setCalledAddress(address)
+                                        .build()));
             } catch (IllegalArgumentException e) {
                 closeStream("invalid address: " + e.getMessage());
             }

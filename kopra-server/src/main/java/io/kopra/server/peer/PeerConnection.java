@@ -74,6 +74,9 @@ final class PeerConnection extends FramedStream {
     /** Shared by all connections, for the received frames of {@link #MAX_QUEUED_BYTES} or more. Used on the event loop. */
     private final ByteBudget largeFrameBudget;
 
+    /** The payload bytes of both directions. */
+    private long transferredBytes;
+
     private boolean isAwaitingReservation;
     private boolean isNextFrameReserved;
     private Listener listener = Listener.NONE;
@@ -87,6 +90,10 @@ final class PeerConnection extends FramedStream {
         this.receiver = receiver;
         this.counters = counters;
         this.largeFrameBudget = largeFrameBudget;
+    }
+
+    long getTransferredBytes() {
+        return transferredBytes;
     }
 
     void setListener(Listener newListener) {
@@ -110,6 +117,7 @@ final class PeerConnection extends FramedStream {
 
     /** A large frame refers to its entries, so that those for several peers are on the heap once. */
     ChannelFuture writeDataFrame(Frame frame) {
+        transferredBytes += frame.getSerializedSize();
         return frame.getSerializedSize() < MIN_SHARED_FRAME_BYTES
                 ? writeFrame(FrameType.DATA, frame)
                 : writeEncodedFrame(FrameType.DATA, SharingOutput.encodeMessage(frame));
@@ -151,6 +159,7 @@ final class PeerConnection extends FramedStream {
             listener.handleOpen(this, StreamHello.parseFrom(payload).getProcessId());
         } else if (type == FrameType.DATA) {
             int byteCount = payload.remaining();
+            transferredBytes += byteCount;
             counters.receivedFrames.increment();
             counters.receivedBytes.add(byteCount);
             Frame frame = receiver.decodeFrame(payload);

@@ -8,6 +8,7 @@ import io.kopra.server.reactor.IoThreads;
 import io.kopra.server.security.Credential;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class PeerLink {
     private static final Logger LOGGER = Logger.getLogger(PeerLink.class.getName());
     private static final long RECONNECT_INTERVAL_MILLIS = 250;
+    private static final long CHECK_INTERVAL_MILLIS = 5_000;
 
     /** A connection is replaced this long before one of its certificates expires, in case that was renewed. */
     private static final long RENEWAL_MARGIN_MILLIS = 10_000;
@@ -90,10 +92,15 @@ final class PeerLink {
     }
 
     /** Sends on {@code connection}, which the peer has opened, until it ends or a newer one replaces it. */
-    void requestAdoption(PeerConnection connection) {
+    void requestAdoption(PeerConnection connection, long peerProcessId) {
         submitTask(() -> {
             if (!connection.isClosed()) {
                 adoptConnection(connection);
+                repeatWhileOpen(connection, () -> {
+                    if (!network.getVerifier().isOwner(address, peerProcessId)) {
+                        connection.closeStream("another process answers at " + address);
+                    }
+                });
             }
         });
     }
@@ -197,6 +204,12 @@ final class PeerLink {
                 TimeUnit.MILLISECONDS);
     }
 
+    private void repeatWhileOpen(PeerConnection connection, Runnable check) {
+        Future<?> timer = thread.scheduleWithFixedDelay(
+                check, CHECK_INTERVAL_MILLIS, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        connection.getChannel().closeFuture().addListener(_ -> timer.cancel(false));
+    }
+
     private static void closeConnection(@Nullable PeerConnection connection) {
         if (connection != null) {
             connection.closeStream("the link no longer uses the connection");
@@ -252,6 +265,7 @@ final class PeerLink {
             }
             var _ = thread.schedule(() -> closeConnection(replacedConnection), OVERLAP_MILLIS, TimeUnit.MILLISECONDS);
             scheduleWhileOpen(OVERLAP_MILLIS, this::logRecovery);
+            repeatWhileOpen(connection, this::replaceIfOutdated);
             scheduleWhileOpen(
                     Math.max(expiryMillis - RENEWAL_MARGIN_MILLIS - System.currentTimeMillis(), OVERLAP_MILLIS),
                     PeerLink.this::dialPeer);
@@ -278,6 +292,22 @@ final class PeerLink {
                     delayNextAttempt();
                 }
             });
+        }
+
+        /** The connection stays in use until its replacement is open. */
+        private void replaceIfOutdated() {
+            if (connection.getTransferredBytes() >= network.getDialer().maxConnectionBytes()) {
+                replaceIfCurrent();
+            } else if (connection.getChannel().remoteAddress() instanceof InetSocketAddress remote) {
+                network.getDialer()
+                        .checkResolution(address, remote.getAddress(), () -> submitTask(this::replaceIfCurrent));
+            }
+        }
+
+        private void replaceIfCurrent() {
+            if (connection.equals(dialedConnection)) {
+                dialPeer();
+            }
         }
 
         private void logRecovery() {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends frames over one {@link PeerLink} for each address and lane in use, and takes the connections that peers open.
@@ -85,6 +86,10 @@ public final class PeerNetwork implements Network {
             throw new KopraException(
                     ErrorCode.INVALID_REQUEST, PeerProtocol.describeVersionConflict(hello.getVersion()));
         }
+        String mismatch = findAddressMismatch(hello.getCalledAddress());
+        if (mismatch != null) {
+            throw new KopraException(ErrorCode.UNAVAILABLE, mismatch);
+        }
         PeerConnection connection = createConnection(lane);
         channel.pipeline().addLast(connection);
         verifier.verifyCaller(hello, channel.eventLoop(), refusal -> {
@@ -94,6 +99,14 @@ public final class PeerNetwork implements Network {
                 openConnection(connection, credential, lane, hello);
             }
         });
+    }
+
+    /** Returns a refusal unless {@code calledAddress} is empty or this node's address. Any thread may call this. */
+    public @Nullable String findAddressMismatch(String calledAddress) {
+        return calledAddress.isEmpty() || calledAddress.equals(dialer.ownAddress())
+                ? null
+                : "The connection to %s has reached the node at %s. Check the DNS records and dial_addresses"
+                        .formatted(calledAddress, dialer.ownAddress());
     }
 
     private void openConnection(PeerConnection connection, Credential credential, Lane lane, StreamHello hello) {
@@ -107,7 +120,8 @@ public final class PeerNetwork implements Network {
             if (lane == Lane.LIVE && !hello.getReturnAddress().isEmpty()) {
                 reactor.dispatchEvent(
                         Priority.CONTROL,
-                        () -> getLink(hello.getReturnAddress(), lane).requestAdoption(connection));
+                        () -> getLink(hello.getReturnAddress(), lane)
+                                .requestAdoption(connection, hello.getProcessId()));
             }
         });
     }
@@ -128,7 +142,7 @@ public final class PeerNetwork implements Network {
         recentlyUsedLinks.clear();
     }
 
-    /** A link calls this and the next four methods on its own thread. */
+    /** A link calls this and the next five methods on its own thread. */
     PeerConnection createConnection(Lane lane) {
         return new PeerConnection(lane, reactor, receiver, counters, largeFrameBudget);
     }
@@ -139,6 +153,10 @@ public final class PeerNetwork implements Network {
 
     StreamHello createHello(String address, Lane lane) {
         return dialer.createHello(address, lane, verifier.getProcessId());
+    }
+
+    PeerDialer getDialer() {
+        return dialer;
     }
 
     AddressVerifier getVerifier() {

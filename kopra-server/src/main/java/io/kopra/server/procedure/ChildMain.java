@@ -39,7 +39,7 @@ public final class ChildMain {
     private final Set<ChildSession> sessions = ConcurrentHashMap.newKeySet();
     private final Path socketFile;
     private final Duration timeout;
-private final boolean isResident;
+    private final boolean isResident;
     private final Map<String, Procedure> procedures;
     private volatile long lastCallNanos;
 
@@ -50,7 +50,7 @@ private final boolean isResident;
         socketFile = Path.of(arguments[0]);
         timeout = Duration.parse(arguments[1]).multipliedBy(TIMEOUT_FACTOR);
         isResident = Boolean.parseBoolean(arguments[2]);
-procedures = Procedures.loadProcedures(
+        procedures = Procedures.loadProcedures(
                 Arrays.stream(arguments).skip(3).map(Path::of).toList());
         lastCallNanos = System.nanoTime();
     }
@@ -95,14 +95,17 @@ procedures = Procedures.loadProcedures(
         boolean hasOverdueCall = false;
         Duration initializerTime = Duration.ZERO;
         boolean wasIdle = false;
-while (!hasOverdueCall) {
-boolean isIdle = sessions.stream().noneMatch(ChildSession::isRunningCall) && System.nanoTime() - lastCallNanos >= IDLE_TIMEOUT.toNanos();
-if (isIdle && !isResident) { break; }
-if (isIdle && !wasIdle) {
-// Returns the unused heap to the operating system.
-System.gc();
-}
-wasIdle = isIdle;
+        while (!hasOverdueCall) {
+            boolean isIdle = sessions.stream().noneMatch(ChildSession::isRunningCall)
+                    && System.nanoTime() - lastCallNanos >= IDLE_TIMEOUT.toNanos();
+            if (isIdle && !isResident) {
+                break;
+            }
+            if (isIdle && !wasIdle) {
+                // Returns the unused heap to the operating system.
+                System.gc();
+            }
+            wasIdle = isIdle;
             Thread.sleep(TICK);
             if (isHeapFull()) {
                 Runtime.getRuntime().halt(ChildProcess.OUT_OF_MEMORY_STATUS);

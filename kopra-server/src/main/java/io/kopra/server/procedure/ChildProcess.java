@@ -179,14 +179,16 @@ final class ChildProcess {
                 // The old generation bounds the live memory, so it gets most of the heap.
                 "-XX:NewRatio=9",
                 // A failover starts this process when the machine has the least CPU time to spare.
-                "-XX:+UseSerialGC", "-XX:-ShrinkHeapInSteps",
+                "-XX:+UseSerialGC",
+                "-XX:-ShrinkHeapInSteps",
                 "-XX:-UsePerfData"));
         command.addAll(
                 selectInheritedOptions(ManagementFactory.getRuntimeMXBean().getInputArguments()));
         command.addAll(List.of(
                 ChildMain.class.getName(),
                 socketFile.toString(),
-                settings.procedureTimeout().toString(), String.valueOf(isResident)));
+                settings.procedureTimeout().toString(),
+                String.valueOf(isResident)));
         settings.jars().forEach(jar -> command.add(jar.toString()));
         return command;
     }

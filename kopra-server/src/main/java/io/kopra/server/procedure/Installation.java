@@ -19,14 +19,21 @@ final class Installation {
 
     static Installation readCurrentInstallation() {
         Path javaHome = Path.of(System.getProperty("java.home"));
-        Stream<Path> jars = Splitter.on(File.pathSeparatorChar).splitToStream(System.getProperty("java.class.path")).filter(entry -> entry.endsWith(".jar")).map(Path::of);
-        return new Installation(Stream.concat(Stream.of("bin/java", "lib/jspawnhelper").map(javaHome::resolve), jars).toList());
+        Stream<Path> jars = Splitter.on(File.pathSeparatorChar)
+                .splitToStream(System.getProperty("java.class.path"))
+                .filter(entry -> entry.endsWith(".jar"))
+                .map(Path::of);
+        return new Installation(
+                Stream.concat(Stream.of("bin/java", "lib/jspawnhelper").map(javaHome::resolve), jars)
+                        .toList());
     }
 
     Optional<String> findProblem() {
         return modificationTimes.entrySet().stream()
-            .filter(entry -> entry.getKey().toFile().lastModified() != entry.getValue())
-            .findFirst()
-            .map(entry -> "%s was replaced or deleted, so a new child process for procedures may not start. Restart the node".formatted(entry.getKey()));
+                .filter(entry -> entry.getKey().toFile().lastModified() != entry.getValue())
+                .findFirst()
+                .map(entry ->
+                        "%s was replaced or deleted, so a new child process for procedures may not start. Restart the node"
+                                .formatted(entry.getKey()));
     }
 }

@@ -1,9 +1,5 @@
 package io.kopra.server.procedure;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Executors;
-import java.util.Optional;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
@@ -27,11 +23,14 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,7 @@ final class IsolatedRunner {
     private static final int MAX_EXCLUSIVE_WAITERS = 8;
 
     private static final int MAX_FATAL_CALL_HASHES = 10_000;
-private static final int SUPERVISION_INTERVAL_SECONDS = 30;
+    private static final int SUPERVISION_INTERVAL_SECONDS = 30;
 
     /** The throwable of a procedure in a child process. */
     private static final class ChildException extends RuntimeException {
@@ -78,10 +77,11 @@ private static final int SUPERVISION_INTERVAL_SECONDS = 30;
             .<Integer, Boolean>build()
             .asMap());
 
-    private final ScheduledExecutorService supervisor = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("kopra-child-supervisor").daemon().factory());
+    private final ScheduledExecutorService supervisor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("kopra-child-supervisor").daemon().factory());
 
-private volatile @Nullable String problem;
-private @Nullable ChildProcess sharedProcess;
+    private volatile @Nullable String problem;
+    private @Nullable ChildProcess sharedProcess;
     private @Nullable ChildProcess exclusiveProcess;
 
     IsolatedRunner(ChildProcess.Settings settings) {
@@ -122,35 +122,41 @@ private @Nullable ChildProcess sharedProcess;
         }
     }
 
-/**
- * Keeps the shared process running from now on. It is first needed during an outage, when an update of the JDK may
- * have made a start impossible.
- */
-void startSupervision() {
-Installation installation = Installation.readCurrentInstallation();
-var _ = supervisor.scheduleWithFixedDelay(() -> checkSharedProcess(installation), 0, SUPERVISION_INTERVAL_SECONDS, TimeUnit.SECONDS);
-}
+    /**
+     * Keeps the shared process running from now on. It is first needed during an outage, when an update of the JDK may
+     * have made a start impossible.
+     */
+    void startSupervision() {
+        Installation installation = Installation.readCurrentInstallation();
+        var _ = supervisor.scheduleWithFixedDelay(
+                () -> checkSharedProcess(installation), 0, SUPERVISION_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    }
 
-void checkSharedProcess(Installation installation) {
-try {
-getSharedProcess().awaitStart();
-problem = installation.findProblem().orElse(null);
-} catch (IOException | InterruptedException e) {
-problem = "cannot start a child process for procedures: " + e.getMessage();
-}
-}
+    void checkSharedProcess(Installation installation) {
+        try {
+            getSharedProcess().awaitStart();
+            problem = installation.findProblem().orElse(null);
+        } catch (IOException | InterruptedException e) {
+            problem = "cannot start a child process for procedures: " + e.getMessage();
+        }
+    }
 
-Optional<String> findProblem() { return Optional.ofNullable(problem); }
+    Optional<String> findProblem() {
+        return Optional.ofNullable(problem);
+    }
 
-synchronized void stopProcesses() {
-supervisor.shutdown();
+    synchronized void stopProcesses() {
+        supervisor.shutdown();
         Stream.of(sharedProcess, exclusiveProcess).filter(Objects::nonNull).forEach(ChildProcess::stopProcess);
     }
 
     private synchronized ChildProcess getSharedProcess() throws IOException {
-        if (supervisor.isShutdown()) { throw new IOException("The node is stopping"); }
-if (sharedProcess == null || !sharedProcess.isAlive()) {
-            sharedProcess = new ChildProcess(settings, /* isResident= */ !settings.jars().isEmpty());
+        if (supervisor.isShutdown()) {
+            throw new IOException("The node is stopping");
+        }
+        if (sharedProcess == null || !sharedProcess.isAlive()) {
+            sharedProcess = new ChildProcess(
+                    settings, /* isResident= */ !settings.jars().isEmpty());
         }
         return sharedProcess;
     }

@@ -1,6 +1,5 @@
 package io.kopra.server.procedure;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Procedure;
 import io.kopra.api.Transaction;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
@@ -49,7 +49,7 @@ public final class Procedures implements Closeable {
                                 new ProcedureMetrics(name, registry),
                                 stateDirectory)));
         if (!jars.isEmpty()) {
-isolatedRunner.startSupervision();
+            isolatedRunner.startSupervision();
         }
     }
 
@@ -58,9 +58,11 @@ isolatedRunner.startSupervision();
     }
 
     /** Returns why calls may fail in child processes. Any thread may call this. */
-public Optional<String> findProblem() { return isolatedRunner.findProblem(); }
+    public Optional<String> findProblem() {
+        return isolatedRunner.findProblem();
+    }
 
-@Override
+    @Override
     public void close() throws IOException {
         for (SupervisedProcedure procedure : proceduresByName.values()) {
             procedure.close();

@@ -52,8 +52,8 @@ final class ClientConnection {
     /** The client runs on this machine, so a pause that this node's clock misses would stop the client's clock too. */
     private volatile boolean isLocal;
 
-/** Without a boot id, a client in another container of this machine would seem remote. */
-private volatile boolean hasSentBootId;
+    /** Without a boot id, a client in another container of this machine would seem remote. */
+    private volatile boolean hasSentBootId;
 
     ClientConnection(
             Channel socket,
@@ -108,7 +108,9 @@ private volatile boolean hasSentBootId;
         if (bootId != null && !bootId.isBlank() && bootId.strip().equals(BootId.VALUE)) {
             isLocal = true;
         }
-if (bootId != null) { hasSentBootId = true; }
+        if (bootId != null) {
+            hasSentBootId = true;
+        }
     }
 
     /** Returns the evidence of the client's clock, if that is a second one. Only the socket's thread may call this. */

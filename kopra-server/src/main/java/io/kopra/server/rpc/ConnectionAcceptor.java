@@ -1,6 +1,8 @@
 package io.kopra.server.rpc;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.kopra.api.proto.StreamHello;
+import io.kopra.client.transport.FramedStream;
 import io.kopra.server.reactor.IoThreads;
 import io.kopra.server.security.Credential;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -12,10 +14,16 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.internal.tcnative.SSL;
 import io.netty.util.concurrent.ImmediateEventExecutor;
+import java.net.SocketAddress;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.logging.Logger;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * its protocol is known, so that no TLS handshake delays an established connection.
  */
 final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
+    private static final Logger LOGGER = Logger.getLogger(ConnectionAcceptor.class.getName());
+
     /** These find the connections of hosts that have disappeared. */
     private static final int KEEPALIVE_IDLE_SECONDS = 30;
 
@@ -33,6 +43,8 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     private final ConnectionLimiter limiter;
     private final GrpcConnections grpcConnections;
     private final StreamAcceptor streams;
+    private final AtomicLong failedHandshakeCount = new AtomicLong();
+    private final RateLimiter failureLogRate = RateLimiter.create(1);
     private final ChannelGroup sockets = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
 
     /** {@code sslContext} is null for plaintext. */
@@ -53,6 +65,28 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
         return serverSocket;
     }
 
+    long getFailedHandshakeCount() {
+        return failedHandshakeCount.get();
+    }
+
+    private SslHandler createTlsHandler(SslContext context, Channel socket) {
+        SslHandler tls = context.newHandler(socket.alloc());
+        // A resumed session would skip the verification of the client's certificates, which may have expired since.
+        SSL.setOptions(((ReferenceCountedOpenSslEngine) tls.engine()).sslPointer(), SSL.SSL_OP_NO_TICKET);
+        SocketAddress remoteAddress = socket.remoteAddress();
+        tls.handshakeFuture().addListener(handshake -> {
+            // A TCP health check only closes its connection, which is no SSLException.
+            if (handshake.cause() instanceof SSLException failure) {
+                failedHandshakeCount.incrementAndGet();
+                if (failureLogRate.tryAcquire()) {
+                    LOGGER.warning("A TLS handshake failed: remoteAddress=%s, cause=%s"
+                            .formatted(remoteAddress, FramedStream.describeFailure(failure)));
+                }
+            }
+        });
+        return tls;
+    }
+
     /** Starts to close every accepted connection. */
     void closeSockets() {
         var _ = sockets.close();
@@ -67,15 +101,18 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
                 .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
                 .setTcpKeepIntvl(KEEPALIVE_INTERVAL_SECONDS)
                 .setTcpUserTimeout(UNACKNOWLEDGED_TIMEOUT_MILLIS);
-        SslHandler tls = sslContext == null ? null : sslContext.get().newHandler(socket.alloc());
+        SslHandler tls = sslContext == null ? null : createTlsHandler(sslContext.get(), socket);
         if (tls != null) {
             socket.pipeline().addLast(tls);
         }
         socket.pipeline().addLast(new ProtocolDetector(tls, new ProtocolDetector.Listener() {
             @Override
             public void acceptGrpc(Channel channel, Credential credential) {
-                grpcConnections.addSocket(channel, credential);
-                IoThreads.detachChannel(channel, () -> context.fireChannelRead(channel));
+                if (grpcConnections.tryAddSocket(channel, credential)) {
+                    IoThreads.detachChannel(channel, () -> context.fireChannelRead(channel));
+                } else {
+                    var _ = channel.close();
+                }
             }
 
             @Override

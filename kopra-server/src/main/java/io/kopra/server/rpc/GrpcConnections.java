@@ -17,6 +17,8 @@ import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import java.net.SocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,9 @@ final class GrpcConnections extends ServerTransportFilter {
     private static final Metadata.Key<String> BOOT_ID =
             Metadata.Key.of("kopra-boot-id", Metadata.ASCII_STRING_MARSHALLER);
 
+    /** A client is told to reconnect this long before its certificate expires, in case that was renewed. */
+    private static final long RENEWAL_MARGIN_MILLIS = 10_000;
+
     private record Endpoints(
             @Nullable SocketAddress localAddress, @Nullable SocketAddress remoteAddress) {}
 
@@ -35,6 +40,7 @@ final class GrpcConnections extends ServerTransportFilter {
     private final ConnectionLimiter limiter;
     private final StalledStreamEvictor evictor;
     private final Map<Endpoints, ClientConnection> connections = new ConcurrentHashMap<>();
+    private volatile boolean isDraining;
 
     GrpcConnections(KopraService service, ConnectionLimiter limiter, StalledStreamEvictor evictor) {
         this.service = service;
@@ -47,12 +53,34 @@ final class GrpcConnections extends ServerTransportFilter {
         return ServerInterceptors.intercept(definition, new CallGuard(role));
     }
 
-    /** Called before gRPC gets {@code socket}. */
-    void addSocket(Channel socket, Credential credential) {
+    /** Sends GOAWAY on every connection, and refuses new ones. */
+    void drainConnections() {
+        isDraining = true;
+        connections.values().forEach(GrpcConnections::sendGoAway);
+    }
+
+    /** gRPC's handler turns the close into a graceful shutdown, in which the open calls continue. */
+    static void sendGoAway(ClientConnection connection) {
+        var _ = connection.getSocket().close();
+    }
+
+    private static void scheduleRenewal(ClientConnection connection) {
+        long validMillis = connection.getCredential().getExpiryMillis() - System.currentTimeMillis();
+        long delayMillis = validMillis > RENEWAL_MARGIN_MILLIS ? validMillis - RENEWAL_MARGIN_MILLIS : validMillis;
+        Future<?> timer = connection
+                .getSocket()
+                .eventLoop()
+                .schedule(() -> sendGoAway(connection), delayMillis, TimeUnit.MILLISECONDS);
+        connection.getSocket().closeFuture().addListener(_ -> timer.cancel(false));
+    }
+
+    /** Called before gRPC gets {@code socket}. Returns false if the node is stopping. */
+    boolean tryAddSocket(Channel socket, Credential credential) {
         Endpoints endpoints = new Endpoints(socket.localAddress(), socket.remoteAddress());
         ClientConnection connection = service.openConnection(socket, credential);
         connections.put(endpoints, connection);
         socket.closeFuture().addListener(_ -> connections.remove(endpoints, connection));
+        return !isDraining;
     }
 
     @Override
@@ -72,6 +100,7 @@ final class GrpcConnections extends ServerTransportFilter {
             BlockedStreams blockedStreams = new BlockedStreams(connection, http2);
             http2.decoder().frameListener(blockedStreams);
             evictor.addConnection(blockedStreams);
+            scheduleRenewal(connection);
         }
         return attributes.toBuilder()
                 .set(ClientConnection.KEY, connection)

@@ -1,7 +1,9 @@
 package io.kopra.server.rpc;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Deadline;
 import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ReadRequest;
@@ -127,6 +129,7 @@ public final class RequestQueue {
         private List<Call> calls = new ArrayList<>();
         private List<SimpleRead> reads = new ArrayList<>();
         private long callBytes;
+        private @Nullable Deadline deadline;
         private ClockEvidence clockEvidence = ClockEvidence.getDefaultInstance();
 
         private Submission(ResponseSink sink, long arrivalNanos) {
@@ -135,6 +138,23 @@ public final class RequestQueue {
             connection = sink.getConnection();
             ownQueuedBytes = connection.isLive() ? liveQueuedBytes : queuedBytes;
             identity = connection.getCredential().getIdentity();
+        }
+
+        /** Shortens the timeouts of this submission's requests to the deadline of their gRPC call. */
+        void setDeadline(@Nullable Deadline deadline) {
+            this.deadline = deadline;
+        }
+
+        private Call applyDeadline(Call call) {
+            if (deadline == null) {
+                return call;
+            }
+            long remainingMillis = Math.max(1, deadline.timeRemaining(TimeUnit.MILLISECONDS));
+            return remainingMillis >= Limits.getTimeoutMillis(call.getRequest())
+                    ? call
+                    : call.toBuilder()
+                            .setRequest(call.getRequest().toBuilder().setTimeoutMillis((int) remainingMillis))
+                            .build();
         }
 
         /** Records the client's timestamp of the requests that follow, or 0 if they have none. */
@@ -313,7 +333,7 @@ public final class RequestQueue {
             Request.OperationCase operation = call.getRequest().getOperationCase();
             int runningCount = operation == Request.OperationCase.WATCH ? 0 : 1;
             runningCallCount += runningCount;
-            callHandler.submitCall(call, response -> {
+            callHandler.submitCall(applyDeadline(call), response -> {
                 releaseCreatedPinIfDiscarded(call, response);
                 Response sentResponse = sink.acceptResponse(response);
                 metrics.recordResponse(operation, sentResponse, arrivalNanos);

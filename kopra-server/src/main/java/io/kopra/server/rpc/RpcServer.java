@@ -11,6 +11,9 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Server;
 import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
@@ -48,12 +51,23 @@ public final class RpcServer {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
     /** The services of one node. */
-    public record Services(KopraService kopra, BindableService admin, PeerNetwork peers) {}
+    public record Services(KopraService kopra, BindableService admin, PeerNetwork peers) {
+        /** Returns a refusal if a client has called another member. Any other address may be an alias or a load balancer. */
+        @Nullable
+        String findMisdirection(@Nullable String calledAddress) {
+            return calledAddress != null
+                            && kopra.getShardMap().getMembersList().stream()
+                                    .anyMatch(member -> member.getAddress().equals(calledAddress))
+                    ? peers.findAddressMismatch(calledAddress)
+                    : null;
+        }
+    }
 
     private final HealthStatusManager health = new HealthStatusManager();
     private final UnfinishedMessages unfinishedMessages = new UnfinishedMessages();
     private final ConnectionLimiter connectionLimiter;
     private final ConnectionAcceptor acceptor;
+    private final GrpcConnections grpcConnections;
     private final Server server;
     private final StalledStreamEvictor evictor;
     private final Future<?> evictionTimer;
@@ -70,7 +84,7 @@ public final class RpcServer {
         InetSocketAddress address = Addresses.parseAddress(listenAddress);
         connectionLimiter = new ConnectionLimiter(limits);
         evictor = new StalledStreamEvictor(services.kopra());
-        GrpcConnections grpcConnections = new GrpcConnections(services.kopra(), connectionLimiter, evictor);
+        grpcConnections = new GrpcConnections(services.kopra(), connectionLimiter, evictor);
         acceptor = new ConnectionAcceptor(
                 sslContext,
                 connectionLimiter,
@@ -98,7 +112,7 @@ public final class RpcServer {
                 .addService(requireRole(
                         Role.CLIENT, ProtoReflectionServiceV1.newInstance().bindService()))
                 .addService(requireRole(Role.CLIENT, createAlphaReflectionService()))
-                .addService(requireRole(Role.ADMIN, services.admin().bindService()))
+                .addService(requireRole(Role.ADMIN, bindAdminService(services)))
                 .addService(requireRole(Role.NODE, createPeerRefusal()))
                 .build();
         try {
@@ -113,6 +127,23 @@ public final class RpcServer {
         evictionTimer = ioThreads
                 .getHandshakeThread()
                 .scheduleWithFixedDelay(evictor::checkConnections, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+    }
+
+    /** An admin call acts on one node, so no other node may answer it. */
+    private static ServerServiceDefinition bindAdminService(Services services) {
+        return ServerInterceptors.intercept(services.admin(), new ServerInterceptor() {
+            @Override
+            public <Q, R> ServerCall.Listener<Q> interceptCall(
+                    ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+                String refusal = services.findMisdirection(call.getAuthority());
+                if (refusal == null) {
+                    return next.startCall(call, headers);
+                }
+                call.close(Status.UNAVAILABLE.withDescription(refusal), new Metadata());
+                GrpcConnections.sendGoAway(ClientConnection.getConnection(call.getAttributes()));
+                return new ServerCall.Listener<>() {};
+            }
+        });
     }
 
     @SuppressWarnings("deprecation") // Python's reflection client knows only v1alpha.
@@ -157,6 +188,15 @@ public final class RpcServer {
 
     StalledStreamEvictor getEvictor() {
         return evictor;
+    }
+
+    /** Makes gRPC clients use another node for their next calls. The port stays open for peers. */
+    public void drainGrpcConnections() {
+        grpcConnections.drainConnections();
+    }
+
+    public long getFailedHandshakeCount() {
+        return acceptor.getFailedHandshakeCount();
     }
 
     /** Closes the port and every connection. */

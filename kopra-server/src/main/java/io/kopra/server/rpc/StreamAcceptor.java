@@ -32,6 +32,10 @@ record StreamAcceptor(
             return;
         }
         credential.requireRole(Role.CLIENT, "A stream");
+        String misdirection = services.findMisdirection(hello.getCalledAddress());
+        if (misdirection != null) {
+            throw new KopraException(ErrorCode.UNAVAILABLE, misdirection);
+        }
         boolean isBulk = hello.getKind() == StreamKind.STREAM_KIND_CLIENT_BULK;
         if (hello.getVersion() != ClientProtocol.VERSION
                 || (!isBulk && hello.getKind() != StreamKind.STREAM_KIND_CLIENT)) {

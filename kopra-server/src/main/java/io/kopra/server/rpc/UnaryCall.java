@@ -1,5 +1,6 @@
 package io.kopra.server.rpc;
 
+import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
@@ -18,6 +19,7 @@ final class UnaryCall extends SingleRequestCall {
     @Override
     void handleRequest(InputStream message) {
         RequestQueue.Submission submission = createSubmission();
+        submission.setDeadline(Context.current().getDeadline());
         Response refusal;
         try {
             refusal = submission.addEncodedRequest(RequestDecoder.readRequest(message), null);

@@ -29,9 +29,9 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
     static final long MAX_POLL_NANOS = Duration.ofMillis(40).toNanos();
 
     /** An overload starts once every poll has been slow for this long, and ends after this long without a refusal. */
-static final long OVERLOAD_NANOS = Duration.ofMillis(500).toNanos();
+    static final long OVERLOAD_NANOS = Duration.ofMillis(500).toNanos();
 
-/** A poll admits at least this many calls, so that a pause of a lightly loaded node refuses none. */
+    /** A poll admits at least this many calls, so that a pause of a lightly loaded node refuses none. */
     static final int MIN_CALLS_PER_POLL = 256;
 
     /** After a refusal the socket is not read for this long, so that its next calls share their system calls. */
@@ -167,29 +167,36 @@ static final long OVERLOAD_NANOS = Duration.ofMillis(500).toNanos();
     private static final class Poll {
         private int callCount;
         private long startNanos;
-private boolean wasPreviousPollSlow;
+        private boolean wasPreviousPollSlow;
 
-/** The start of the first of the consecutive slow polls, or else {@link #startNanos}. */
-private long delayStartNanos;
+        /** The start of the first of the consecutive slow polls, or else {@link #startNanos}. */
+        private long delayStartNanos;
 
-private long overloadEndNanos = System.nanoTime();
+        private long overloadEndNanos = System.nanoTime();
 
         boolean admitCall(ChannelHandlerContext context) {
             if (callCount++ == 0) {
                 startNanos = System.nanoTime();
-                if (!wasPreviousPollSlow ) { delayStartNanos = startNanos; }
-context.executor().execute(this::finishPoll); }
-if (callCount <= MIN_CALLS_PER_POLL) { return true; }
-long nowNanos = System.nanoTime();
-boolean isOverloaded = nowNanos - overloadEndNanos < 0 || nowNanos - delayStartNanos >= OVERLOAD_NANOS;
-if (!isOverloaded || nowNanos - startNanos < MAX_POLL_NANOS) { return true; }
-overloadEndNanos = nowNanos + OVERLOAD_NANOS;
-return false;
-}
+                if (!wasPreviousPollSlow) {
+                    delayStartNanos = startNanos;
+                }
+                context.executor().execute(this::finishPoll);
+            }
+            if (callCount <= MIN_CALLS_PER_POLL) {
+                return true;
+            }
+            long nowNanos = System.nanoTime();
+            boolean isOverloaded = nowNanos - overloadEndNanos < 0 || nowNanos - delayStartNanos >= OVERLOAD_NANOS;
+            if (!isOverloaded || nowNanos - startNanos < MAX_POLL_NANOS) {
+                return true;
+            }
+            overloadEndNanos = nowNanos + OVERLOAD_NANOS;
+            return false;
+        }
 
-private void finishPoll() {
-wasPreviousPollSlow = callCount > MIN_CALLS_PER_POLL && System.nanoTime() - startNanos >= MAX_POLL_NANOS;
-callCount = 0;
-}
+        private void finishPoll() {
+            wasPreviousPollSlow = callCount > MIN_CALLS_PER_POLL && System.nanoTime() - startNanos >= MAX_POLL_NANOS;
+            callCount = 0;
+        }
     }
 }

@@ -15,7 +15,6 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
-import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
@@ -100,24 +99,11 @@ public final class CertificateAuthority {
         }
         for (X509Certificate certificate : certificates) {
             KeyPair keys = new KeyPair(certificate.getPublicKey(), key);
-            if (isMatchingPair(keys)) {
+            if (PemFiles.isMatchingPair(certificate, key)) {
                 return new CertificateAuthority(directory, certificate.getSubjectX500Principal(), keys);
             }
         }
         throw new IOException("No certificate in %s belongs to the key %s".formatted(files.certificate(), files.key()));
-    }
-
-    private static boolean isMatchingPair(KeyPair keys) {
-        try {
-            Signature signature = Signature.getInstance(SIGNATURE_ALGORITHM);
-            signature.initSign(keys.getPrivate());
-            byte[] signatureBytes = signature.sign();
-            signature.initVerify(keys.getPublic());
-            return signature.verify(signatureBytes);
-        } catch (GeneralSecurityException _) {
-            // The certificate has a key of another type.
-            return false;
-        }
     }
 
     /** Returns the paths that the certificate {@code name} has, or would have, in an authority's directory. */

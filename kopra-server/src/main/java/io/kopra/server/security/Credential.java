@@ -1,14 +1,19 @@
 package io.kopra.server.security;
 
+import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
 import io.grpc.Status;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.server.security.Identity.Role;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Credential {
     /** For a node without TLS, where every caller has every permission. */
     public static final Credential INSECURE = new Credential(Identity.NODE, 0, Long.MAX_VALUE, null);
+
+    private static final Duration MAX_HANDSHAKE_DURATION = Duration.ofSeconds(20);
 
     /** Exactly one of the two is null. */
     private final @Nullable Identity identity;
@@ -40,11 +47,21 @@ public final class Credential {
             return new Credential(
                     Identity.readFromCertificate(certificate),
                     Hashing.sha256().hashBytes(certificate.getSignature()).asLong(),
-                    certificate.getNotAfter().toInstant().toEpochMilli(),
+                    computeExpiry(session.getPeerCertificates()).toEpochMilli(),
                     null);
         } catch (SSLPeerUnverifiedException | CertificateParsingException | IllegalArgumentException e) {
             return new Credential(null, 0, 0, String.valueOf(e.getMessage()));
         }
+    }
+
+    /** Returns when a verified chain expires. An issuer that expired before the handshake was not on the verified path, so it is ignored. */
+    static Instant computeExpiry(Certificate[] chain) {
+        List<Instant> expiries = Stream.of(chain)
+                .map(certificate ->
+                        ((X509Certificate) certificate).getNotAfter().toInstant())
+                .toList();
+        Instant handshakeStart = Instant.now().minus(MAX_HANDSHAKE_DURATION);
+        return expiries.stream().filter(handshakeStart::isBefore).reduce(expiries.getFirst(), Comparators::min);
     }
 
     /** Requires that {@link #checkRole} has succeeded. */

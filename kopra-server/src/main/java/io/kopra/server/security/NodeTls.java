@@ -1,22 +1,28 @@
 package io.kopra.server.security;
 
 import io.grpc.netty.GrpcSslContexts;
+import io.kopra.client.config.Addresses;
 import io.kopra.client.config.PemFiles;
 import io.kopra.client.config.TlsFiles;
+import io.kopra.client.transport.FramedStream;
+import io.kopra.client.transport.StreamDialer;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.PrivateKey;
-import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
@@ -28,21 +34,20 @@ import org.jspecify.annotations.Nullable;
 public final class NodeTls {
     private static final Logger LOGGER = Logger.getLogger(NodeTls.class.getName());
 
-    /**
-     * The contexts of one version of the files. Each version has new ones, because a resumed session would carry the
-     * certificates of its first handshake, and a context resumes only its own sessions.
-     */
+    /** The contexts of one version of the files. */
     public record Contexts(SslContext server, SslContext client, Instant certificateExpiry) {}
 
     private final TlsFiles files;
+    private final String address;
     private volatile @Nullable Contexts contexts;
     private List<X509Certificate> loadedCertificates = List.of();
     private @Nullable String lastReloadError;
     private volatile Instant expiry = Instant.EPOCH;
 
-    /** Throws if a file is missing or the certificate is not a valid node certificate of the authority. */
-    public NodeTls(TlsFiles files) throws IOException {
+    /** Throws if a file is missing or the certificate is not a valid node certificate of the authority for {@code address}. */
+    public NodeTls(TlsFiles files, String address) throws IOException {
         this.files = files;
+        this.address = address;
         loadFilesIfChanged();
     }
 
@@ -82,16 +87,18 @@ public final class NodeTls {
         if (certificates.equals(loadedCertificates)) {
             return false;
         }
-        PrivateKey key = PemFiles.readPrivateKey(files.key());
+        PrivateKey key = files.readMatchingKey(chain[0]);
         try {
-            verifyCertificate(authorities, chain, key);
+            verifyCertificate(authorities, chain);
+            Contexts candidate = new Contexts(
+                    buildContext(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE), authorities),
+                    buildContext(SslContextBuilder.forClient().keyManager(key, chain), authorities),
+                    Credential.computeExpiry(chain));
+            verifyHandshake(candidate);
+            contexts = candidate;
         } catch (GeneralSecurityException e) {
             throw new IOException("Certificate " + files.certificate() + " is unusable: " + e.getMessage(), e);
         }
-        contexts = new Contexts(
-                buildContext(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE), authorities),
-                buildContext(SslContextBuilder.forClient().keyManager(key, chain), authorities),
-                chain[0].getNotAfter().toInstant());
         loadedCertificates = certificates;
         expiry = certificates.stream()
                 .map(certificate -> certificate.getNotAfter().toInstant())
@@ -100,7 +107,7 @@ public final class NodeTls {
         return true;
     }
 
-    private void verifyCertificate(X509Certificate[] authorities, X509Certificate[] chain, PrivateKey key)
+    private void verifyCertificate(X509Certificate[] authorities, X509Certificate[] chain)
             throws GeneralSecurityException, IOException {
         Identity identity = Identity.readFromCertificate(chain[0]);
         if (identity.role() != Identity.Role.NODE) {
@@ -111,13 +118,37 @@ public final class NodeTls {
             throw new CertificateException("it expired at " + notAfter);
         }
         verifyChain(authorities, chain);
-        Signature signature =
-                Signature.getInstance(key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
-        signature.initSign(key);
-        byte[] signatureBytes = signature.sign();
-        signature.initVerify(chain[0].getPublicKey());
-        if (!signature.verify(signatureBytes)) {
-            throw new CertificateException("it does not match the key in " + files.key());
+    }
+
+    /** Runs a peer's handshake with this node in memory, which checks the host name and the key usages. */
+    private void verifyHandshake(Contexts candidate) throws CertificateException {
+        SslHandler clientTls = StreamDialer.createTlsHandler(
+                candidate.client(), PooledByteBufAllocator.DEFAULT, Addresses.parseAddress(address));
+        SslHandler serverTls = candidate.server().newHandler(PooledByteBufAllocator.DEFAULT);
+        clientTls.setHandshakeTimeoutMillis(0);
+        serverTls.setHandshakeTimeoutMillis(0);
+        EmbeddedChannel client = new EmbeddedChannel(clientTls);
+        EmbeddedChannel server = new EmbeddedChannel(serverTls);
+        try {
+            while (!client.outboundMessages().isEmpty()) {
+                transferRecords(client, server);
+                transferRecords(server, client);
+            }
+            clientTls.handshakeFuture().get(0, TimeUnit.SECONDS);
+        } catch (Exception e) {
+            throw new CertificateException(
+                    "it cannot serve the address %s: %s".formatted(address, FramedStream.describeFailure(e)), e);
+        } finally {
+            for (EmbeddedChannel channel : List.of(client, server)) {
+                var _ = channel.close();
+                channel.releaseOutbound();
+            }
+        }
+    }
+
+    private static void transferRecords(EmbeddedChannel sender, EmbeddedChannel receiver) {
+        for (Object buffer; (buffer = sender.readOutbound()) != null; ) {
+            receiver.writeInbound(buffer);
         }
     }
 

@@ -15,9 +15,12 @@ class HttpEndpointTest {
     void answersAProbeWhileUnfinishedRequestsHoldEveryConnection() throws Exception {
         String address = Fixtures.findFreeAddress();
         int port = Addresses.parseAddress(address).getPort();
-        try (var _ = new HttpEndpoint(address, new NodeMonitor(), () -> ""); Closer sockets = Closer.create()) {
+        try (var _ = new HttpEndpoint(address, new NodeMonitor(), () -> "");
+                Closer sockets = Closer.create()) {
             for (int index = 0; index < HttpEndpoint.MAX_CONNECTIONS; index++) {
-                sockets.register(new Socket(InetAddress.getLoopbackAddress(), port)).getOutputStream().write("GET /ready HTTP/1.1\r\n".getBytes(UTF_8));
+                sockets.register(new Socket(InetAddress.getLoopbackAddress(), port))
+                        .getOutputStream()
+                        .write("GET /ready HTTP/1.1\r\n".getBytes(UTF_8));
             }
             Socket probe = sockets.register(new Socket(InetAddress.getLoopbackAddress(), port));
 

@@ -52,8 +52,10 @@ class PeerNetworkTest {
     void startNodes(@TempDir Path directory) throws IOException {
         Duration validity = Duration.ofDays(1);
         authority = CertificateAuthority.createAuthority(directory, validity);
-        tls = new NodeTls(authority.issueNodeCertificate(
-                "node", List.of("peer.invalid", "caller.invalid", "127.0.0.1"), validity));
+        tls = new NodeTls(
+                authority.issueNodeCertificate(
+                        "node", List.of("peer.invalid", "caller.invalid", "127.0.0.1"), validity),
+                PEER_ADDRESS);
         String senderAddress = Fixtures.findFreeAddress();
         receiver = new StubServer(
                 Fixtures.findFreeAddress(),
@@ -83,6 +85,49 @@ class PeerNetworkTest {
         for (int sequence = 0; sequence < 5_000; sequence++) {
             assertThat(takeNext(receiver.frames).getSyncedSequence()).isEqualTo(sequence);
         }
+    }
+
+    @Test
+    void deliversNothingToAnotherNodeWithTheSameCertificate() throws Exception {
+        receiver.close();
+        receiver = new StubServer(
+                receiver.address,
+                tls::getServerContext,
+                new PeerDialer("other.invalid:7400", tls, Map.of(SENDER_ADDRESS, sender.address)),
+                false);
+
+        sendFrame(Lane.CONTROL, createFrame(1).build());
+
+        waitUntil(
+                "the frame is dropped or delivered",
+                () -> getTotal(sender, "dropped_frames") + receiver.frames.size() == 1);
+        assertThat(receiver.frames).isEmpty();
+    }
+
+    @Test
+    void replacesAConnectionAtItsByteLimit() throws Exception {
+        AtomicLong handshakeCount = new AtomicLong();
+        receiver.close();
+        sender.close();
+        receiver = new StubServer(
+                receiver.address,
+                () -> {
+                    handshakeCount.incrementAndGet();
+                    return tls.getServerContext();
+                },
+                new PeerDialer(PEER_ADDRESS, tls, Map.of(SENDER_ADDRESS, sender.address)),
+                false);
+        sender = new StubServer(
+                sender.address,
+                tls::getServerContext,
+                new PeerDialer(SENDER_ADDRESS, tls, Map.of(PEER_ADDRESS, receiver.address), 1),
+                true);
+        openLiveStream();
+
+        waitUntil("a second connection is opened", () -> handshakeCount.get() >= 2);
+
+        sendFrame(Lane.LIVE, createFrame(2).build());
+        assertThat(takeNext(receiver.frames).getSyncedSequence()).isEqualTo(2);
     }
 
     @Test

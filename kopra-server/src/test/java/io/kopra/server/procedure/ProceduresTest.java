@@ -104,25 +104,27 @@ public class ProceduresTest {
     }
 
     @Test
-void reportsAChangedInstallationAndAChildProcessThatCannotStart() throws IOException {
-Path jar = writeJar(directory, Echo.class.getName());
-Installation installation = new Installation(List.of(jar));
-ChildProcess.Settings settings = new ChildProcess.Settings(List.of(jar), Duration.ofSeconds(1), 64);
-IsolatedRunner runner = new IsolatedRunner(settings);
-try {
-runner.checkSharedProcess(installation);
-assertThat(runner.findProblem()).isEmpty();
-Files.delete(jar);
-runner.checkSharedProcess(installation);
-assertThat(runner.findProblem().orElseThrow()).contains(jar + " was replaced or deleted");
-} finally { runner.stopProcesses(); }
+    void reportsAChangedInstallationAndAChildProcessThatCannotStart() throws IOException {
+        Path jar = writeJar(directory, Echo.class.getName());
+        Installation installation = new Installation(List.of(jar));
+        ChildProcess.Settings settings = new ChildProcess.Settings(List.of(jar), Duration.ofSeconds(1), 64);
+        IsolatedRunner runner = new IsolatedRunner(settings);
+        try {
+            runner.checkSharedProcess(installation);
+            assertThat(runner.findProblem()).isEmpty();
+            Files.delete(jar);
+            runner.checkSharedProcess(installation);
+            assertThat(runner.findProblem().orElseThrow()).contains(jar + " was replaced or deleted");
+        } finally {
+            runner.stopProcesses();
+        }
 
-IsolatedRunner laterRunner = new IsolatedRunner(settings);
-laterRunner.checkSharedProcess(installation);
-assertThat(laterRunner.findProblem().orElseThrow()).contains("cannot start a child process");
-}
+        IsolatedRunner laterRunner = new IsolatedRunner(settings);
+        laterRunner.checkSharedProcess(installation);
+        assertThat(laterRunner.findProblem().orElseThrow()).contains("cannot start a child process");
+    }
 
-@Test
+    @Test
     void copiesTheJarsOnAClassPathAndDeletesEarlierCopies() throws IOException {
         Path library = writeJar(directory, Echo.class.getName());
         Manifest manifest = new Manifest();

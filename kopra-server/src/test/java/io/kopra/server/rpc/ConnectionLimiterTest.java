@@ -71,7 +71,7 @@ class ConnectionLimiterTest {
     @BeforeEach
     void startServer(@TempDir Path directory) throws IOException, StatusException {
         CertificateAuthority authority = CertificateAuthority.createAuthority(directory, ONE_DAY);
-        tls = new NodeTls(authority.issueNodeCertificate("a1", List.of("127.0.0.1"), ONE_DAY));
+        tls = new NodeTls(authority.issueNodeCertificate("a1", List.of("127.0.0.1"), ONE_DAY), "127.0.0.1:7400");
         clientFiles = authority.issueClientCertificate("client", "", ONE_DAY);
         adminFiles = authority.issueAdminCertificate("admin", ONE_DAY);
         server = new StubServer(Fixtures.findFreeAddress(), tls::getServerContext, LIMITS);

@@ -9,8 +9,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.grpc.CallOptions;
-import io.grpc.Channel;
 import io.grpc.ClientCall;
+import io.grpc.ConnectivityState;
+import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.StatusException;
 import io.grpc.health.v1.HealthCheckRequest;
@@ -46,6 +47,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,7 +63,7 @@ class KopraServiceTest {
             .build();
 
     private StubServer server;
-    private Channel channel;
+    private ManagedChannel channel;
     private KopraGrpc.KopraBlockingV2Stub stub;
 
     @BeforeEach
@@ -272,14 +274,14 @@ class KopraServiceTest {
     }
 
     @Test
-    void continuesAWatchFromEachResponseUntilAnError() throws Exception {
+    void continuesAWatchFromEachResponseUntilAFinalError() throws Exception {
         server.callHandler = (call, onResponse) -> {
             long position = call.getRequest().getWatch().getAfterPosition();
             Response.Builder response =
                     StubServer.createResponse(call).setPosition(position + 10).setHistoryId(-position - 10);
             assertThat(call.getRequest().getWatch().getHistoryId()).isEqualTo(-position);
             if (position == 25) {
-                response.setError(KopraException.createError(ErrorCode.NO_MAJORITY, "No majority"));
+                response.setError(KopraException.createError(ErrorCode.POSITION_TOO_OLD, "Too old"));
             }
             onResponse.accept(response.build());
         };
@@ -288,8 +290,58 @@ class KopraServiceTest {
 
         assertThat(stream.read().getPosition()).isEqualTo(15);
         assertThat(stream.read().getPosition()).isEqualTo(25);
-        assertThat(stream.read().getError().getCode()).isEqualTo(ErrorCode.NO_MAJORITY);
+        assertThat(stream.read().getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
         assertThat(stream.read()).isNull();
+    }
+
+    @Test
+    void retriesAWatchAfterRetryableErrors() throws Exception {
+        var errors = List.of(ErrorCode.OVERLOADED, ErrorCode.UNAVAILABLE, ErrorCode.NO_MAJORITY)
+                .iterator();
+        server.callHandler = (call, onResponse) -> onResponse.accept(
+                errors.hasNext()
+                        ? StubServer.createResponse(call)
+                                .setError(KopraException.createError(errors.next(), "Retry"))
+                                .build()
+                        : StubServer.createResponse(call)
+                                .setPosition(call.getRequest().getWatch().getAfterPosition() + 1)
+                                .build());
+
+        assertThat(stub.watch(createWatch(5)).read().getPosition()).isEqualTo(6);
+    }
+
+    @Test
+    void reportsALastingErrorWithoutEndingTheWatch() throws Exception {
+        server.callHandler = (call, onResponse) -> onResponse.accept(StubServer.createResponse(call)
+                .setError(KopraException.createError(ErrorCode.NO_MAJORITY, "No majority"))
+                .build());
+
+        var stream = stub.watch(createWatch(5).toBuilder().setTimeoutMillis(1).build());
+
+        assertThat(List.of(stream.read(), stream.read()))
+                .allMatch(response -> response.getError().getCode() == ErrorCode.NO_MAJORITY);
+    }
+
+    @Test
+    void shortensATimeoutToTheDeadlineOfItsCall() throws Exception {
+        stub.withDeadlineAfter(Duration.ofSeconds(30))
+                .execute(Request.newBuilder().setTimeoutMillis(60_000).build());
+        assertThat(takeNext(server.calls).getRequest().getTimeoutMillis()).isBetween(1, 30_000);
+    }
+
+    @Test
+    void sendsGoAwayWhenItDrainsAndFinishesTheOpenCalls() throws Exception {
+        BlockingQueue<Consumer<Response>> responders = new LinkedBlockingQueue<>();
+        server.callHandler = (_, onResponse) -> responders.add(onResponse);
+        var response = KopraGrpc.newFutureStub(channel).execute(Request.getDefaultInstance());
+        Consumer<Response> responder = takeNext(responders);
+
+        server.rpcServer.drainGrpcConnections();
+
+        waitUntil("GOAWAY arrives", () -> channel.getState(false) != ConnectivityState.READY);
+        assertThatThrownBy(() -> stub.execute(Request.getDefaultInstance())).hasMessageContaining("UNAVAILABLE");
+        server.reactor.submitEvent(Priority.LIVE, () -> responder.accept(Response.getDefaultInstance()));
+        assertThat(response.get().hasError()).isFalse();
     }
 
     @Test

@@ -53,7 +53,7 @@ class LocalClockTest {
     void ignoresTheClockAtAnotherAddressOnlyIfItsKernelIsThisOne() {
         ClientConnection connection = createConnection(REMOTE_ADDRESS, false);
         connection.recordBootId(null);
-assertThat(hasEvidence(connection)).isFalse();
+        assertThat(hasEvidence(connection)).isFalse();
         connection.recordBootId("");
         connection.recordBootId("another-kernel");
         assertThat(hasEvidence(connection)).isTrue();

@@ -1,10 +1,8 @@
 package io.kopra.server.rpc;
 
-import io.netty.util.concurrent.FastThreadLocal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.KopraGrpc;
-import io.kopra.junit.KnownBug;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,6 +13,7 @@ import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,7 +26,7 @@ class UnaryCallShedderTest {
     private Http2ConnectionHandler http2;
     private UnaryCallShedder shedder;
     private int admittedCount;
-private int streamCount;
+    private int streamCount;
 
     @BeforeEach
     void createShedder() throws Exception {
@@ -45,7 +44,7 @@ private int streamCount;
     @AfterEach
     void stopServer() throws InterruptedException {
         channel.finishAndReleaseAll();
-FastThreadLocal.removeAll();
+        FastThreadLocal.removeAll();
         server.close();
     }
 
@@ -60,16 +59,18 @@ FastThreadLocal.removeAll();
     }
 
     @Test
-void refusesCallsOnceEveryPollHasBeenSlowForLong() throws Exception {
-int refusedCount = 0;
-for (long nanos = 0; nanos <= UnaryCallShedder.OVERLOAD_NANOS; nanos += 2 * UnaryCallShedder.MAX_POLL_NANOS) { refusedCount = runPausedPoll(500); }
-assertThat(refusedCount).isEqualTo(500 - UnaryCallShedder.MIN_CALLS_PER_POLL);
-}
+    void refusesCallsOnceEveryPollHasBeenSlowForLong() throws Exception {
+        int refusedCount = 0;
+        for (long nanos = 0; nanos <= UnaryCallShedder.OVERLOAD_NANOS; nanos += 2 * UnaryCallShedder.MAX_POLL_NANOS) {
+            refusedCount = runPausedPoll(500);
+        }
+        assertThat(refusedCount).isEqualTo(500 - UnaryCallShedder.MIN_CALLS_PER_POLL);
+    }
 
-/** Reads {@code callCount} calls in one poll that pauses after the first, and returns the number refused. */
+    /** Reads {@code callCount} calls in one poll that pauses after the first, and returns the number refused. */
     private int runPausedPoll(int callCount) throws Http2Exception, InterruptedException {
         admittedCount = 0;
-readCall();
+        readCall();
         Thread.sleep(Duration.ofNanos(2 * UnaryCallShedder.MAX_POLL_NANOS));
         for (int callIndex = 1; callIndex < callCount; callIndex++) {
             readCall();

@@ -19,6 +19,7 @@ import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.Change;
 import io.kopra.api.proto.GetStatusRequest;
 import io.kopra.api.proto.KopraGrpc;
+import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
 import io.kopra.api.proto.Response;
@@ -72,7 +73,7 @@ class AccessControlTest {
     void startServer() throws IOException {
         authority = CertificateAuthority.createAuthority(directory, ONE_DAY);
         nodeFiles = authority.issueNodeCertificate("a1", List.of("127.0.0.1"), ONE_DAY);
-        tls = new NodeTls(nodeFiles);
+        tls = new NodeTls(nodeFiles, "127.0.0.1:7400");
         server = new StubServer(Fixtures.findFreeAddress(), tls::getServerContext);
     }
 
@@ -154,7 +155,8 @@ class AccessControlTest {
 
     @Test
     void refusesAServerWhoseCertificateNamesAnotherHost() throws Exception {
-        NodeTls otherTls = new NodeTls(authority.issueNodeCertificate("b1", List.of("db.example"), ONE_DAY));
+        NodeTls otherTls =
+                new NodeTls(authority.issueNodeCertificate("b1", List.of("db.example"), ONE_DAY), "db.example:7400");
         try (StubServer other = new StubServer(Fixtures.findFreeAddress(), otherTls::getServerContext)) {
             assertThat(executeRequest(other.openChannel(tls.getContexts().client())))
                     .isEqualTo(Status.Code.UNAVAILABLE);
@@ -178,9 +180,28 @@ class AccessControlTest {
 
         waitUntil("the stream is refused", () -> getCode(probe) == Status.Code.UNAUTHENTICATED);
 
-        assertThat(executeRequest(channel)).isEqualTo(Status.Code.UNAUTHENTICATED);
+        // After GOAWAY the channel connects again, and can neither resume its session nor pass a new handshake.
+        waitUntil("the channel's next handshake fails", () -> {
+            assertThat(executeRequest(channel)).isIn(Status.Code.UNAUTHENTICATED, Status.Code.UNAVAILABLE);
+            return server.rpcServer.getFailedHandshakeCount() > 0;
+        });
         framedStream.sendData(RequestBatch.getDefaultInstance());
         assertThat(framedStream.awaitCloseCause()).contains("certificate expired at");
+    }
+
+    @Test
+    void refusesAnAdminCallForAnotherMember() throws Exception {
+        // Is never dialed: dialAddresses maps it to the server.
+        String otherAddress = "127.0.0.1:1";
+        server.shardMap = server.shardMap.toBuilder()
+                .addMembers(Member.newBuilder().setAddress(otherAddress))
+                .build();
+        ClientConfig config = new ClientConfig(
+                "a", Map.of("a", List.of(otherAddress)), nodeFiles, Map.of("a", Map.of(otherAddress, server.address)));
+        try (AdminClient admin = new AdminClient(config)) {
+            assertThatThrownBy(admin.getStatus(otherAddress, Fixtures.TIMEOUT)::join)
+                    .hasMessageContaining("has reached the node at " + server.address);
+        }
     }
 
     @Test

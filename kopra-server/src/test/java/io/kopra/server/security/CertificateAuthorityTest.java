@@ -83,7 +83,7 @@ class CertificateAuthorityTest {
     void renewsWithTheSameKeyAndNames() throws Exception {
         TlsFiles files = authority.issueNodeCertificate("a1", HOSTS, ONE_DAY);
         X509Certificate original = readCertificate(files);
-        NodeTls tls = new NodeTls(files);
+        NodeTls tls = loadNodeTls(files);
 
         CertificateAuthority.loadAuthority(directory).renewCertificate("a1", Duration.ofDays(10));
         CertificateAuthority.loadAuthority(directory).renewCertificate("ca", Duration.ofDays(20));
@@ -97,7 +97,7 @@ class CertificateAuthorityTest {
     @Test
     void keepsTheLoadedCertificateWhileItsFileIsInvalid() throws IOException {
         TlsFiles files = authority.issueNodeCertificate("a1", HOSTS, ONE_DAY);
-        NodeTls tls = new NodeTls(files);
+        NodeTls tls = loadNodeTls(files);
         Instant expiry = tls.getExpiry();
 
         Files.writeString(files.certificate(), "truncated");
@@ -114,16 +114,54 @@ class CertificateAuthorityTest {
         TlsFiles foreign = CertificateAuthority.createAuthority(directory.resolve("other"), ONE_DAY)
                 .issueNodeCertificate("a1", HOSTS, ONE_DAY);
 
-        assertThatThrownBy(() -> new NodeTls(admin)).hasMessageContaining("has role ADMIN, expected NODE");
-        assertThatThrownBy(() -> new NodeTls(expired)).hasMessageContaining("it expired at");
-        assertThatThrownBy(() -> new NodeTls(new TlsFiles(foreign.ca(), node.certificate(), node.key())))
+        assertThatThrownBy(() -> loadNodeTls(admin)).hasMessageContaining("has role ADMIN, expected NODE");
+        assertThatThrownBy(() -> loadNodeTls(expired)).hasMessageContaining("it expired at");
+        assertThatThrownBy(() -> loadNodeTls(new TlsFiles(foreign.ca(), node.certificate(), node.key())))
                 .hasMessageContaining(foreign.ca() + " does not verify it");
-        assertThatThrownBy(() -> new NodeTls(new TlsFiles(node.ca(), node.certificate(), admin.key())))
+        assertThatThrownBy(() -> loadNodeTls(new TlsFiles(node.ca(), node.certificate(), admin.key())))
                 .hasMessageContaining("does not match the key");
-        assertThatThrownBy(() -> new NodeTls(new TlsFiles(node.ca(), node.certificate(), node.certificate())))
+        assertThatThrownBy(() -> loadNodeTls(new TlsFiles(node.ca(), node.certificate(), node.certificate())))
                 .hasMessageContaining("is not an unencrypted PKCS #8 key");
-        assertThatThrownBy(() -> new NodeTls(CertificateAuthority.getTlsFiles(directory, "absent")))
+        assertThatThrownBy(() -> loadNodeTls(CertificateAuthority.getTlsFiles(directory, "absent")))
                 .hasMessageContaining("absent.crt does not exist");
+    }
+
+    @Test
+    void neitherLoadsNorReloadsTheCertificateOfAnotherHost() throws IOException {
+        TlsFiles files = authority.issueNodeCertificate("a1", HOSTS, ONE_DAY);
+        TlsFiles otherFiles = authority.issueNodeCertificate("b1", List.of("b1.invalid"), ONE_DAY);
+        NodeTls tls = loadNodeTls(files);
+        NodeTls.Contexts contexts = tls.getContexts();
+
+        Files.write(files.certificate(), Files.readAllBytes(otherFiles.certificate()));
+        Files.write(files.key(), Files.readAllBytes(otherFiles.key()));
+        tls.reloadFiles();
+
+        assertThat(tls.getContexts()).isSameAs(contexts);
+        assertThatThrownBy(() -> loadNodeTls(files)).hasMessageContaining("cannot serve the address");
+    }
+
+    @Test
+    void clientRefusesTheKeyOfAnotherCertificate() throws IOException {
+        TlsFiles first = authority.issueAdminCertificate("first", ONE_DAY);
+        TlsFiles second = authority.issueAdminCertificate("second", ONE_DAY);
+        assertThatThrownBy(new TlsFiles(first.ca(), first.certificate(), second.key())::createClientContext)
+                .hasMessageContaining("does not match the key");
+    }
+
+    @Test
+    void chainExpiresWithItsFirstCertificateThatWasValidInTheHandshake() throws Exception {
+        X509Certificate[] chain = {
+            readCertificate(authority.issueAdminCertificate("leaf", ONE_DAY)),
+            readCertificate(authority.issueAdminCertificate("issuer", Duration.ofHours(1))),
+            readCertificate(authority.issueAdminCertificate("unused", Duration.ofMinutes(-5)))
+        };
+        assertThat(Credential.computeExpiry(chain))
+                .isEqualTo(chain[1].getNotAfter().toInstant());
+    }
+
+    private static NodeTls loadNodeTls(TlsFiles files) throws IOException {
+        return new NodeTls(files, HOSTS.getFirst() + ":7400");
     }
 
     @Test

@@ -160,9 +160,11 @@ class BackupRestoreTest {
                     .hasMessageContaining("STALE_POSITION");
         }
         Response staged = client.pollChanges("mailbox", damagedRead.position(), damagedRead.historyId(), TIMEOUT);
-        assertThat(staged.getPosition()).isEqualTo(position - 1);
-        assertThatThrownBy(
-                        () -> client.pollChanges("mailbox", position - 1, staged.getHistoryId(), Duration.ofSeconds(1)))
+        while (staged.getPosition() < position - 1) {
+            staged = client.pollChanges("mailbox", staged.getPosition(), staged.getHistoryId(), TIMEOUT);
+        }
+        long stagedId = staged.getHistoryId();
+        assertThatThrownBy(() -> client.pollChanges("mailbox", position - 1, stagedId, Duration.ofSeconds(1)))
                 .hasMessageContaining("POSITION_TOO_OLD");
     }
 

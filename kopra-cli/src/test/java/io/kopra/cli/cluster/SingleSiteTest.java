@@ -82,9 +82,10 @@ class SingleSiteTest {
                         .getAsString())
                 .isEqualTo(value);
         assertThat(client.runText("get", "text", "clé").text()).endsWith("\\x0a\\x1b[0m\n");
-        client.runJson("delete", "text", "clé").requireSuccess();
+        JsonObject deletion = client.runJson("delete", "text", "clé").requireSuccess();
         assertThat(client.runJson("get", "text", "clé").text())
-                .isEqualTo("{\"position\":" + (position + 1) + ",\"value\":null}\n");
+                .isEqualTo("{\"position\":" + (position + 1) + ",\"history_id\":" + deletion.get("history_id")
+                        + ",\"reset_token\":\"0000000000000000\",\"value\":null}\n");
     }
 
     @Test
@@ -196,11 +197,14 @@ class SingleSiteTest {
         assertThat(client.runText("scan", "scan", "--prefix", "a", "--after", "a1")
                         .text())
                 .isEqualTo("a2\tv\na3\tv\n");
+        String version = position + ",\"history_id\":"
+                + client.runJson("get", "scan", "a1").requireSuccess().get("history_id")
+                + ",\"reset_token\":\"0000000000000000\"";
         assertThat(client.runJson("scan", "scan", "--prefix", "a", "--after", "b")
                         .text())
-                .isEqualTo("{\"position\":" + position + ",\"rows\":[],\"has_more\":false}\n");
+                .isEqualTo("{\"position\":" + version + ",\"rows\":[],\"has_more\":false}\n");
         assertThat(client.runJson("scan", "scan", "--limit", 1).text())
-                .isEqualTo("{\"position\":" + position
+                .isEqualTo("{\"position\":" + version
                         + ",\"rows\":[{\"key\":\"a1\",\"value\":\"v\"}],\"has_more\":true}\n");
         assertThat(client.runJson("scan", "scan", "--after", "b1").text()).contains("\"value_hex\":\"fe00\"");
     }

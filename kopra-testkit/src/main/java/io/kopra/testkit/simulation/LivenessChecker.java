@@ -116,6 +116,7 @@ final class LivenessChecker {
                     leaseCount,
                     activity);
         }
+        testbed.checker().recordConvergence();
         groupIds.forEach(this::checkReplicas);
         testbed.checker().checkQueuesDrained();
         testbed.checker().checkAnswered(request -> !request.hasWatch());

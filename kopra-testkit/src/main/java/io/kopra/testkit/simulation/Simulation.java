@@ -23,8 +23,11 @@ final class Simulation {
     /** The phase waits for pins to expire, which takes longer than all other phases together. */
     private static final double IDLE_PHASE_PROBABILITY = 0.02;
 
+    private static final double LOSS_PROBABILITY = Double.parseDouble(System.getProperty("kopra.lossProbability", "0"));
+
     private final long seed;
     private final SeededRandom random;
+    private final boolean injectsLosses;
     private final Testbed testbed;
     private final SimulatedCluster cluster;
     private final FaultInjector faults;
@@ -32,7 +35,10 @@ final class Simulation {
     Simulation(long seed) {
         this.seed = seed;
         this.random = new SeededRandom(seed);
-        this.testbed = Testbed.createTestbed(ClusterSettings.drawSettings(random.splitRandom()), random);
+        ClusterSettings settings = ClusterSettings.drawSettings(random.splitRandom());
+        this.injectsLosses = random.drawChance(LOSS_PROBABILITY);
+        this.testbed = Testbed.createTestbed(
+                injectsLosses && random.drawChance(0.3) ? settings.createWithDisjointVoters() : settings, random);
         this.cluster = testbed.cluster();
         this.faults = new FaultInjector(cluster, random.splitRandom());
     }
@@ -72,7 +78,13 @@ final class Simulation {
 
         long durationNanos = FAULT_PHASE_LEASES * settings.getLeaseNanos();
         workload.startOperations(durationNanos);
-        faults.scheduleFaults(durationNanos);
+        // Without other faults, many more operations succeed between the steps of a loss.
+        if (!injectsLosses || random.drawChance(0.7)) {
+            faults.scheduleFaults(durationNanos);
+        }
+        if (injectsLosses) {
+            faults.scheduleLosses(durationNanos);
+        }
         cluster.getScheduler().runFor(durationNanos);
         workload.stopOperations();
         faults.endFaults();
@@ -92,6 +104,10 @@ final class Simulation {
         liveness.checkConvergence(workload.getGroupIds());
         observer.onNotice("audit phase");
         liveness.auditRows(workload.getGroupIds());
+        Violation.requireTrue(
+                injectsLosses || !testbed.checker().hasPermittedLoss(),
+                "lost commit",
+                "A loss was permitted, although the faults spared a majority of the disks");
         for (Machine machine : cluster.getMachines()) {
             long divergedCount = machine.sumCounters().getOrDefault("diverged_groups", 0L);
             Violation.requireTrue(

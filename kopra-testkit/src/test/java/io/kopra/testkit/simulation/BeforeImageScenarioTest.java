@@ -21,8 +21,6 @@ class BeforeImageScenarioTest {
 
     @Test
     void nodesReleaseTheBeforeImagesThatNoCommandHasReleased() {
-        // The reference model has no writes other than its own actions.
-        script.cluster.removeObserver(script.testbed.checker());
         script.commitWrite(A);
         submitChange(BackupChange.Kind.START_CUT);
         script.commitWrite(A);

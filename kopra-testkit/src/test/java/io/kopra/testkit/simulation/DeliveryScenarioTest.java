@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
+import io.kopra.api.KeyRanges;
 import io.kopra.api.Procedure;
 import io.kopra.api.Transaction;
 import io.kopra.api.proto.CommitRequest;
@@ -29,6 +30,7 @@ import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.transaction.ProcedureAbortedException;
 import io.kopra.testkit.simulation.workload.Action;
+import io.kopra.testkit.simulation.workload.ActionRegistry;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DeliveryScenarioTest {
     private static final ProcedureCall SLOW_CALL =
             ProcedureCall.newBuilder().setName("slow").build();
+    private static final Key HANDLER_KEY = Key.fromText("handler");
     private static final ByteString HANDLER_VALUE = ByteString.copyFromUtf8("handled");
 
     private int runCount;
@@ -97,14 +100,12 @@ class DeliveryScenarioTest {
     /** Each sender sends {@link #SLOW_CALL} and then a write. Checks that the writes are applied and the outboxes drained. */
     private static void deliverMessages(ScriptedCluster script, int senderCount, Duration timeout) {
         for (String senderId : ScriptedCluster.listGroupIds(senderCount)) {
-            Writes.Builder writes = Writes.newBuilder();
-            writes.addMessagesBuilder().addReceiverGroupIds(GROUP_ID).setProcedureCall(SLOW_CALL);
-            writes.addMessagesBuilder()
-                    .addReceiverGroupIds(GROUP_ID)
-                    .setConditionalWrite(
-                            script.testbed.registry().createAction().encodeConditionalWrite());
+            ActionRegistry registry = script.testbed.registry();
+            Action sender = registry.createAction(new Action.Send(List.of(GROUP_ID), registry.createAction(), false));
+            Writes.Builder writes = sender.encodeWrites(1).toBuilder();
+            writes.addMessagesBuilder(0).addReceiverGroupIds(GROUP_ID).setProcedureCall(SLOW_CALL);
             Request request = script.createRequest(senderId)
-                    .setCommit(createCommit(script).setWrites(writes))
+                    .setCommit(script.testbed.client().createCommit(sender.id()).setWrites(writes))
                     .build();
             script.awaitSuccesses(List.of(script.execute(D, request)));
         }
@@ -167,8 +168,7 @@ class DeliveryScenarioTest {
                         timing.deduplicationWindow(),
                         timing.scrubInterval()),
                 List.of(1, 1, 1, 1, 1));
-        // The safety checks know only the registry's procedure.
-        script.cluster.removeObserver(script.testbed.checker());
+        script.testbed.checker().allowUnmodeledWrites(GROUP_ID, KeyRanges.createPrefixRange(HANDLER_KEY.bytes()));
         script.cluster.addProcedure(new Procedure() {
             @Override
             public String getName() {
@@ -178,7 +178,7 @@ class DeliveryScenarioTest {
             @Override
             public ByteString execute(Transaction transaction, ByteString argument) {
                 if (++runCount > timeoutCount) {
-                    transaction.putValue(Key.fromText("handler"), HANDLER_VALUE);
+                    transaction.putValue(HANDLER_KEY, HANDLER_VALUE);
                     return ByteString.EMPTY;
                 }
                 script.cluster.delayRunningJob(procedureTimeout.toNanos());

@@ -272,8 +272,6 @@ class DiskLossScenarioTest {
         List.of(A, B, C)
                 .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
         heal.run();
-        // The safety checks would report the commits that the operator has agreed to lose.
-        script.cluster.removeObserver(script.testbed.checker());
         script.runFor(5 * LEASE_NANOS);
         assertThat(script.changeMembership(
                         D,

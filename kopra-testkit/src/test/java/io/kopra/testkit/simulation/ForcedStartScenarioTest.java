@@ -92,8 +92,6 @@ class ForcedStartScenarioTest {
         String otherGroupId = findGroupId(script, neighbor);
         script.createGroups(List.of(forcedGroupId, otherGroupId));
         int forcedId = getStatus(forced).getMemberId();
-        // The safety checks would report the commits that the old disk loses.
-        script.cluster.removeObserver(script.testbed.checker());
         Runnable reconnectA = script.isolateSites(A);
         script.runFor(2 * LEASE_NANOS);
         MachineData.Backup backup = forced.getData().createBackup();
@@ -218,8 +216,6 @@ class ForcedStartScenarioTest {
         String forcedGroupId = findGroupId(script, forced);
         String otherGroupId = findGroupId(script, neighbor);
         script.createGroups(List.of(forcedGroupId, otherGroupId));
-        // The safety checks would report the commits that the restored disks lose.
-        script.cluster.removeObserver(script.testbed.checker());
         Runnable reconnectA = script.isolateSites(A);
         script.runFor(2 * LEASE_NANOS);
         MachineData.Backup forcedBackup = forced.getData().createBackup();

@@ -13,7 +13,6 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.SetPlacement;
-import io.kopra.core.environment.SyncWatermark;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
@@ -45,8 +44,6 @@ class ForkScenarioTest {
                                 .setSetPlacement(placement))
                         .build())));
         script.runFor(LEASE_NANOS);
-        // The safety checks would report the fork.
-        script.cluster.removeObserver(script.testbed.checker());
     }
 
     @Test
@@ -165,17 +162,11 @@ class ForkScenarioTest {
         Runnable restartB = script.getMachine(B).killProcess();
         script.runFor(LEASE_NANOS);
         MachineData data = script.getMachine(C).getData();
-        MachineData.Backup backup = data.createBackup();
-        SyncWatermark watermark = script.getHardware(C).watermark;
-        long runId = watermark.getRunId();
-        long syncedSequence = watermark.getSyncedSequence();
+        MachineData.Snapshot snapshot = data.createSnapshot();
         script.commitWrites(A, List.of(GROUP_ID), commitCount);
         script.runFor(LEASE_NANOS);
         Runnable heal = script.isolateSites(A);
-        data.restoreBackup(backup, restoresWatermark).run();
-        if (restoresWatermark) {
-            watermark.recordSync(runId, syncedSequence);
-        }
+        (restoresWatermark ? data.restoreSnapshot(snapshot) : data.restoreBackup(snapshot.disks(), false)).run();
         restartB.run();
         script.runFor(2 * LEASE_NANOS);
         return heal;

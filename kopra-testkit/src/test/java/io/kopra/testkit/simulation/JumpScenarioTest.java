@@ -309,8 +309,6 @@ class JumpScenarioTest {
                         .setHistoryId(script.getHistoryId(GROUP_ID, 1))
                         .setIsPositionsOnly(!kind.equals("watch"));
         }
-        // The checker takes a watch of positions for one of changes.
-        script.cluster.removeObserver(script.testbed.checker());
 
         Response response = script.submit(A, request.build()).awaitResponse();
 
@@ -564,8 +562,6 @@ class JumpScenarioTest {
         assertThat(script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1)))
                 .isNull();
         script.runFor(2 * LEASE_NANOS);
-        // The checker has no model of the system group's rows.
-        script.cluster.removeObserver(script.testbed.checker());
         Runnable passMap = script.dropMessages(sent -> sent.body().groupId().equals(ShardRecords.SYSTEM_GROUP_ID));
         ALL_SITES.forEach(site -> script.getMachine(site).cutPower().run());
         script.runUntil(() -> ALL_SITES.stream().allMatch(this::isRunning));
@@ -586,7 +582,6 @@ class JumpScenarioTest {
 
     @Test
     void pendingReadsOfTheSystemGroupAreBounded() {
-        script.cluster.removeObserver(script.testbed.checker());
         script.dropMessages(sent -> sent.body().groupId().equals(ShardRecords.SYSTEM_GROUP_ID));
 
         submitReadsUntilOverloaded(A, ShardRecords.SYSTEM_GROUP_ID);
@@ -659,8 +654,6 @@ class JumpScenarioTest {
     }
 
     private void restoreBackups(List<Integer> sites, List<MachineData.Backup> backups, boolean keepsWatermarks) {
-        // The safety checks would report the commits that the rollback loses.
-        script.cluster.removeObserver(script.testbed.checker());
         List<Runnable> restarts = IntStream.range(0, sites.size())
                 .mapToObj(index -> script.getMachine(sites.get(index))
                         .getData()

@@ -227,7 +227,6 @@ class LaggingRowsScenarioTest {
     }
 
     private void loseAndRecoverMajority() {
-        script.cluster.removeObserver(script.testbed.checker());
         script.getMachine(B).getData().wipeDisks().run();
         script.getMachine(C).getData().wipeDisks().run();
         script.runFor(5 * LEASE_NANOS);

@@ -37,8 +37,6 @@ class LostMapScenarioTest {
     LostMapScenarioTest() {
         script.cluster.startNodes();
         script.runFor(LEASE_NANOS);
-        // The safety checks would report the commits that the rollback loses.
-        script.cluster.removeObserver(script.testbed.checker());
         systemMachines = Stream.of(A, B, C)
                 .map(site -> script.cluster.findVoter(ShardRecords.SYSTEM_GROUP_ID, site))
                 .toList();

@@ -61,7 +61,6 @@ final class MajorityLossSimulation {
     }
 
     void runSimulation() {
-        script.cluster.removeObserver(script.testbed.checker());
         script.cluster.startNodes();
         script.runFor(LEASE_NANOS);
         createGroups();

@@ -32,8 +32,6 @@ class MapForkScenarioTest {
     MapForkScenarioTest() {
         script.cluster.startNodes();
         script.runFor(LEASE_NANOS);
-        // The safety checks would report the commits that the rollback loses.
-        script.cluster.removeObserver(script.testbed.checker());
         ShardMap shardMap = script.cluster.getMembership().getLatestMap();
         int systemId = ShardRecords.getSystemShard(shardMap).getMemberIds(A);
         int systemIndex = script.getMachine(0).getData().getMemberId() == systemId ? 0 : 1;

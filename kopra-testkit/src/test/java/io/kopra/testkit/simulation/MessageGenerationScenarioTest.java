@@ -115,7 +115,6 @@ class MessageGenerationScenarioTest {
             script = new ScriptedCluster(Timing.DEFAULT, Collections.nCopies(siteCount, 2));
             script.cluster.startNodes();
             script.runFor(LEASE_NANOS);
-            script.cluster.removeObserver(script.testbed.checker());
             senders = IntStream.range(0, siteCount)
                     .mapToObj(site -> script.cluster.findVoter(ShardRecords.SYSTEM_GROUP_ID, site))
                     .toList();

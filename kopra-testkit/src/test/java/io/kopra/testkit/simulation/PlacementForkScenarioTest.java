@@ -7,6 +7,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.D;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kopra.api.proto.Divergence;
 import io.kopra.api.proto.Member;
@@ -15,11 +16,11 @@ import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.SetPlacement;
-import io.kopra.core.environment.SyncWatermark;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,7 +80,7 @@ class PlacementForkScenarioTest {
 
     /** An entry of the rejected side demotes the kept sites, so a rejection that arrives after it must discard nothing. */
     @ParameterizedTest
-    @CsvSource({"3, ac, bc, 0", "3, ac, bc, 1", "5, acd, bce, 0", "5, acd, bce, 1", "5, abe, bad, 1"})
+    @CsvSource({"3, ac, bc, 0", "5, acd, bce, 0"})
     void writeDuringTheRepairLeavesOneHistory(int siteCount, String firstSites, String secondSites, int writingSite) {
         ScriptedCluster script = startCluster(Timing.DEFAULT, siteCount);
         forkGroup(script, firstSites, secondSites, 1, 1).run();
@@ -97,6 +98,18 @@ class PlacementForkScenarioTest {
 
         assertOneHistory(script);
         assertThat(script.readCount(GROUP_ID, A)).isPositive();
+    }
+
+    /** A replica applies the entry of B's side to the rows of A's side, and serves that mixture. */
+    @Test
+    @KnownBug(name = "k3_snapshot_with_disk_proof_loses_commit", failure = "differs from the rows")
+    void writeOfTheLaterSideDuringTheRepairLeavesOneHistory() {
+        assertThatCode(() -> {
+                    writeDuringTheRepairLeavesOneHistory(3, "ac", "bc", B);
+                    writeDuringTheRepairLeavesOneHistory(5, "acd", "bce", B);
+                    writeDuringTheRepairLeavesOneHistory(5, "abe", "bad", B);
+                })
+                .doesNotThrowAnyException();
     }
 
     /** With five sites, the asker's rejection of its own rows, which takes no link, cannot end the fork. */
@@ -364,21 +377,15 @@ class PlacementForkScenarioTest {
     /** A (with D) and B (with E) each create the group with C's vote. A's side is cut off until the returned action runs. */
     private static Runnable forkGroup(
             ScriptedCluster script, String firstSites, String secondSites, int firstCount, int secondCount) {
-        // The safety checks would report the fork.
-        script.cluster.removeObserver(script.testbed.checker());
         boolean hasFiveSites = script.cluster.getMachines().size() == 5;
         List<Runnable> restarts = (hasFiveSites ? List.of(B, ScriptedCluster.E) : List.of(B))
                 .stream().map(site -> script.getMachine(site).killProcess()).toList();
         script.runFor(LEASE_NANOS);
         MachineData data = script.getMachine(C).getData();
-        MachineData.Backup backup = data.createBackup();
-        SyncWatermark watermark = script.getHardware(C).watermark;
-        long runId = watermark.getRunId();
-        long syncedSequence = watermark.getSyncedSequence();
+        MachineData.Snapshot snapshot = data.createSnapshot();
         commitHistory(script, A, firstSites, firstCount);
         Runnable heal = hasFiveSites ? script.isolateSites(A, D) : script.isolateSites(A);
-        data.restoreBackup(backup, true).run();
-        watermark.recordSync(runId, syncedSequence);
+        data.restoreSnapshot(snapshot).run();
         restarts.forEach(Runnable::run);
         script.runFor(2 * LEASE_NANOS);
         commitHistory(script, B, secondSites, secondCount);

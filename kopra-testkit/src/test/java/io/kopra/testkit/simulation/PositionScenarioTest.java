@@ -51,8 +51,6 @@ class PositionScenarioTest {
         List.of(A, B, D)
                 .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
         heal.run();
-        // The safety checks would report the commits that the operator has agreed to lose.
-        script.cluster.removeObserver(script.testbed.checker());
         script.runFor(5 * LEASE_NANOS);
         LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(1, 2, 4));
         assertThat(script.changeMembership(C, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
@@ -124,7 +122,6 @@ class PositionScenarioTest {
         script.runFor(LEASE_NANOS / 10);
         assertThat(script.describeReplica(GROUP_ID, A).getCommitPosition()).isEqualTo(position);
 
-        script.cluster.removeObserver(script.testbed.checker());
         List.of(B, C, D, E)
                 .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
         healMessages.run();
@@ -168,7 +165,6 @@ class PositionScenarioTest {
         script.runFor(LEASE_NANOS / 2);
         assertThat(script.describeReplica(GROUP_ID, B).getCommitPosition()).isEqualTo(position);
 
-        script.cluster.removeObserver(script.testbed.checker());
         List.of(C, D, E)
                 .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
         healMessages.run();
@@ -259,7 +255,6 @@ class PositionScenarioTest {
             NodeStatus status = script.getMachine(A).getStatus();
             return status != null && status.getState() == NodeState.RUNNING;
         });
-        script.cluster.removeObserver(script.testbed.checker());
         List.of(B, C, D, E)
                 .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
         healMessages.run();
@@ -283,7 +278,6 @@ class PositionScenarioTest {
                 .client()
                 .createCommit(script.testbed.registry().allocateId())
                 .setRestoreChunk(chunk);
-        script.cluster.removeObserver(script.testbed.checker());
         script.awaitSuccesses(List.of(script.execute(
                 A, script.createRequest(GROUP_ID).setCommit(restore).build())));
         long lostPosition = script.commitWrite(A);
@@ -297,7 +291,6 @@ class PositionScenarioTest {
         // The default placement has the nearest sites, so the leader leaves the witnesses out of ordinary entries.
         script.commitWrites(A, List.of("restored"), 1);
         script.runFor(LEASE_NANOS);
-        script.cluster.removeObserver(script.testbed.checker());
         RestoreChunk.Builder chunk =
                 RestoreChunk.newBuilder().setRestoreId(1).setIsLast(true).setMinPosition(Positions.MIN_JUMP);
         CommitRequest.Builder restore = script.testbed
@@ -317,7 +310,6 @@ class PositionScenarioTest {
         List.of(A, B, C)
                 .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
         heal.run();
-        script.cluster.removeObserver(script.testbed.checker());
         script.runFor(5 * LEASE_NANOS);
         LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(1, 2, 3));
         assertThat(script.changeMembership(D, MembershipChange.newBuilder().setDeclareLost(lostMembers)))

@@ -39,7 +39,6 @@ class RecoveryScenarioTest {
     void sitesAgreeAfterARecovery(long seed) {
         SeededRandom random = new SeededRandom(seed);
         GROUP_IDS.forEach(groupId -> script.commitWrites(random.drawElement(SITES), List.of(groupId), 1));
-        script.cluster.removeObserver(script.testbed.checker());
 
         // One site lags, and the disks are lost one after another, so some joining members have partial copies.
         Runnable heal = script.isolateSites(random.drawElement(SITES));

@@ -30,8 +30,6 @@ class RestoreRecoveryScenarioTest {
 
     @Test
     void resumedRestoreRefillsAGroupThatARecoveryHasEmptied() {
-        // The checker's model has neither this restore nor the accepted loss.
-        script.cluster.removeObserver(script.testbed.checker());
         commitRestore();
         script.runFor(10 * LEASE_NANOS);
         List.of(A, B, C)

@@ -29,8 +29,6 @@ class RestoredMapScenarioTest {
         ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(2, 2, 2));
         script.cluster.startNodes();
         script.runFor(LEASE_NANOS);
-        // The safety checks would report the maps that the rollback loses.
-        script.cluster.removeObserver(script.testbed.checker());
         List<Machine> systemMachines = Stream.of(A, B, C)
                 .map(site -> script.cluster.findVoter(ShardRecords.SYSTEM_GROUP_ID, site))
                 .toList();

@@ -28,8 +28,6 @@ class SingleSiteScenarioTest {
         MachineData data = script.getMachine(A).getData();
         MachineData.Backup backup = data.createBackup();
         script.commitWrite(A);
-        // The safety checks would report the commit that is lost here.
-        script.cluster.removeObserver(script.testbed.checker());
 
         (isRolledBack ? data.restoreBackup(backup, true) : data.damageLastFrame(true)).run();
 

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.ConditionalWriteBuilder;
 import io.kopra.api.Key;
+import io.kopra.api.KeyRanges;
 import io.kopra.api.StreamedValue;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.ConditionalWrite;
@@ -23,6 +24,7 @@ import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class UploadScenarioTest {
@@ -31,10 +33,15 @@ class UploadScenarioTest {
     private final ScriptedCluster script = ScriptedCluster.startWithGroup(
             ScriptedCluster.createTiming(Timing.DEFAULT.replacementDelay(), SCRUB_INTERVAL));
 
+    @BeforeEach
+    void allowUploadRows() {
+        script.testbed
+                .checker()
+                .allowUnmodeledWrites(GROUP_ID, KeyRanges.createPrefixRange(StreamedValue.KEY_PREFIX.bytes()));
+    }
+
     @Test
     void scrubberDeletesOnlyTheExpiredUploads() {
-        // The reference model has no writes other than its own actions.
-        script.cluster.removeObserver(script.testbed.checker());
         long expiryMillis = SimulatedClock.START_WALL_MILLIS - StreamedValue.UPLOAD_TIMEOUT.toMillis();
         startUpload(expiryMillis - 2);
         startUpload(expiryMillis - 1);
@@ -48,7 +55,6 @@ class UploadScenarioTest {
 
     @Test
     void homeWhoseClockIsAheadKeepsAnUploadInProgress() {
-        script.cluster.removeObserver(script.testbed.checker());
         TransactionId uploadId = startUpload(SimulatedClock.START_WALL_MILLIS);
 
         script.getHardware(A).clock.stepWallClock(2 * StreamedValue.UPLOAD_TIMEOUT.toMillis());
@@ -60,7 +66,6 @@ class UploadScenarioTest {
     @Test
     @KnownBug(name = "upload_expiry_trusts_client_clock", failure = "the keys of the upload in progress")
     void keepsTheUploadOfAClientWhoseClockIsBehind() {
-        script.cluster.removeObserver(script.testbed.checker());
         startUpload(SimulatedClock.START_WALL_MILLIS - Duration.ofHours(25).toMillis());
 
         script.runFor(3 * SCRUB_INTERVAL.toNanos());
@@ -70,7 +75,6 @@ class UploadScenarioTest {
 
     @Test
     void keepsAnUploadThatIsDatedByTheLeadersClock() throws InvalidProtocolBufferException {
-        script.cluster.removeObserver(script.testbed.checker());
         long id = script.testbed.registry().allocateId();
         long clientMillis =
                 SimulatedClock.START_WALL_MILLIS - Duration.ofHours(25).toMillis();

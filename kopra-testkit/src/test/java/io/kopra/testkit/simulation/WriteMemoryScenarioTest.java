@@ -311,8 +311,6 @@ class WriteMemoryScenarioTest {
                 .setRequest(script.createWrite(GROUP_ID))
                 .setExpansionBytes(400 << 10)
                 .build();
-        // The safety checks know only deliveries that a sender has enqueued.
-        script.cluster.removeObserver(script.testbed.checker());
 
         script.getMachine(A).submitCall(delivery.build(), _ -> {});
         script.getMachine(A).submitCall(delivery.build(), responses::add);

@@ -30,6 +30,11 @@ final class CommitRuleChecker {
         getReceipts(ballot).recordMark(site, position);
     }
 
+    /** After a loss positions recur, and the receipts of the lost entries must not count for the new ones. */
+    void clearReceipts() {
+        receiptsByBallot.clear();
+    }
+
     /** {@code placement} is the one after the preceding position. */
     void checkCommit(long position, Placement placement, Object source) {
         requireTrue(

@@ -11,6 +11,7 @@ import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Placement;
+import io.kopra.core.proto.Skip;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.Accepted;
 import io.kopra.core.wire.Applied;
@@ -19,13 +20,21 @@ import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.core.wire.StableNotice;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
+import io.kopra.testkit.simulation.cluster.PermittedLoss;
+import io.kopra.testkit.simulation.cluster.Violation;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -36,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks one group's log from the durable records and the messages of its voters. An entry is <i>chosen</i> once a
  * majority has durably accepted it in one ballot; whatever a voter treats as committed must be chosen. Only
- * {@link #revokeUnobservedVotes} removes a chosen entry.
+ * {@link #revokeUnobservedVotes} removes a chosen entry, and only {@link #permitLoss} lets another take its position.
  */
 final class ConsensusChecker {
     static final Comparator<Ballot> BALLOT_ORDER = Comparator.comparingInt(Ballot::getRound)
@@ -44,8 +53,6 @@ final class ConsensusChecker {
             .thenComparingInt(Ballot::getTerm)
             .thenComparingInt(Ballot::getMemberId)
             .thenComparingInt(Ballot::getIncarnation);
-
-    private record ChosenEntry(Entry entry, Ballot ballot) {}
 
     /** A vote in WAL batch {@code sequence}, and the value in {@link BallotVotes#castPositions} before it. */
     private record CastVote(long sequence, Ballot ballot, long epoch, long previousPosition) {}
@@ -57,6 +64,9 @@ final class ConsensusChecker {
 
         /** Like {@link #positions}, but includes the votes that were withdrawn after a rollback. */
         final Map<Integer, Map<Long, Long>> castPositions = new HashMap<>();
+
+        /** The entries through this position were proposed before a permitted loss, which may have destroyed their votes. */
+        long preLossPosition;
 
         long getPosition(int memberId) {
             return positions.getOrDefault(memberId, Map.of()).values().stream().reduce(0L, Math::max);
@@ -75,45 +85,116 @@ final class ConsensusChecker {
     private final Map<Integer, List<CastVote>> castVotes = new HashMap<>();
 
     private final Map<Ballot, BallotVotes> votesByBallot = new TreeMap<>(BALLOT_ORDER);
-    private final List<ChosenEntry> chosenEntries = new ArrayList<>();
-    private final Consumer<Entry> onChosen;
-    private long announcedPosition;
+    private final HistoryTree tree;
+    private final DurabilityChecker durability;
+    private final Consumer<HistoryNode> onNodeAdded;
+    /** The positions without an entry to which a recovery has skipped. */
+    private final Set<Long> recoveryPositions = new HashSet<>();
+
     private long stablePosition;
 
     /** The WAL sequence of the batch whose records are being checked. */
     private long batchSequence;
 
-    ConsensusChecker(String groupId, ShardEpochs epochs, CommitRuleChecker commitRule, Consumer<Entry> onChosen) {
+    ConsensusChecker(
+            String groupId,
+            ShardEpochs epochs,
+            CommitRuleChecker commitRule,
+            HistoryTree tree,
+            Consumer<HistoryNode> onNodeAdded) {
         this.commitRule = commitRule;
         this.groupId = groupId;
         this.epochs = epochs;
-        this.onChosen = onChosen;
+        this.tree = tree;
+        this.durability = new DurabilityChecker(groupId, tree, () -> listVoters(voters.keySet()));
+        this.onNodeAdded = onNodeAdded;
     }
 
-    /** Returns the highest position that any node has shown to be committed. */
-    long getAnnouncedPosition() {
-        return announcedPosition;
+    /** Returns the last chosen state that has survived: the durable end, or a later one that a voter has committed. */
+    HistoryNode findChosenEnd() {
+        HistoryNode end = tree.getDurableEnd();
+        for (VoterImage voter : listVoters(
+                ShardRecords.streamSourceIds(epochs.getLatestRecord()).boxed().toList())) {
+            end = voter.hasRows && end.isPrefixOf(voter.committedNode) ? voter.committedNode : end;
+        }
+        return end;
     }
 
-    long getChosenPosition() {
-        return chosenEntries.size();
+    boolean hasPermittedLoss() {
+        return epochs.getLossCount() > 0;
     }
 
-    /** Records that {@code source} treats {@code position} as committed. */
-    void announcePosition(long position, Object source) {
+    /** Returns a test of whether a state is lost by now: the durable path contradicts it, and no disk holds it. */
+    Predicate<HistoryNode> captureLostNodes() {
+        if (!hasPermittedLoss()) {
+            return _ -> false;
+        }
+        HistoryNode durableEnd = tree.getDurableEnd();
+        int lossCount = epochs.getLossCount();
+        List<HistoryNode> heldNodes = new ArrayList<>();
+        for (VoterImage voter : listVoters(voters.keySet())) {
+            if (voter.hasRows) {
+                heldNodes.add(voter.committedNode);
+                voter.tail.forEach((position, entry) -> Optional.ofNullable(tree.findChosenNode(position, entry))
+                        .ifPresent(heldNodes::add));
+            }
+        }
+        return node -> node.lossCount < lossCount
+                && !node.isDurable
+                && !durableEnd.findDurablePrefix().isPrefixOf(node)
+                && heldNodes.stream().noneMatch(node::isPrefixOf);
+    }
+
+    /** Records that {@code source} treats the state with {@code historyId} as committed, and returns that state. */
+    HistoryNode announceState(long position, long historyId, Object source) {
+        HistoryNode node = getChosenNode(position, historyId, source);
+        announceNode(node, source);
+        return node;
+    }
+
+    private HistoryNode getChosenNode(long position, long historyId, Object source) {
+        return listCommittedNodes(position, source).stream()
+                .filter(node -> node.getHistoryId() == historyId)
+                .findFirst()
+                .orElseThrow(() -> new Violation(
+                        "history id",
+                        "%s names id %x, which position %d of %s has never had"
+                                .formatted(source, historyId, position, groupId)));
+    }
+
+    private List<HistoryNode> listCommittedNodes(long position, Object source) {
+        List<HistoryNode> nodes = tree.listNodes(position);
         requireTrue(
-                position <= chosenEntries.size(),
+                !nodes.isEmpty(),
                 "commit without majority",
                 "%s treats position %d of %s as committed, but a majority holds only %d",
                 source,
                 position,
                 groupId,
-                chosenEntries.size());
-        for (; announcedPosition < position; announcedPosition++) {
-            Entry previous = announcedPosition == 0
-                    ? Entry.getDefaultInstance()
-                    : chosenEntries.get((int) announcedPosition - 1).entry;
-            commitRule.checkCommit(announcedPosition + 1, previous.getState().getPlacement(), source);
+                tree.getDurableEnd().position);
+        return nodes;
+    }
+
+    /** Records that {@code source} treats {@code position} as committed. A position that has recurred announces no node. */
+    void announcePosition(long position, Object source) {
+        if (!recoveryPositions.contains(position)) {
+            List<HistoryNode> nodes = listCommittedNodes(position, source);
+            if (nodes.size() == 1) {
+                announceNode(nodes.getFirst(), source);
+            }
+        }
+    }
+
+    private void announceNode(HistoryNode committedNode, Object source) {
+        Deque<HistoryNode> nodes = new ArrayDeque<>();
+        for (HistoryNode node = committedNode; !node.isAnnounced; node = node.getParent()) {
+            nodes.addFirst(node);
+        }
+        for (HistoryNode node : nodes) {
+            if (node.entry != null && node.lossCount == epochs.getLossCount()) {
+                commitRule.checkCommit(node.position, node.getParent().state.getPlacement(), source);
+            }
+            node.isAnnounced = true;
         }
     }
 
@@ -122,11 +203,11 @@ final class ConsensusChecker {
         voter.raisePromise(record.getPromisedBallot());
         voter.hasRows &= !record.getDropsRows() && !record.hasSkip();
         if (record.hasSkip()) {
-            announcePosition(record.getSkip().getPosition(), voter.name);
-            voter.advanceCommitPosition(record.getSkip().getPosition());
+            skipEntries(memberId, record.getSkip());
         }
-        voter.hasRows |= record.hasInstalledState();
-        voter.hasAlteredRows &= !record.hasInstalledState();
+        if (record.hasInstalledState()) {
+            installRows(memberId, record);
+        }
         record.getLearnedEntriesList().forEach(entry -> commitEntry(memberId, entry));
         if (record.hasAccepted()) {
             withdrawLostVotes(memberId);
@@ -141,10 +222,79 @@ final class ConsensusChecker {
             commitEntry(memberId, voter.tail.get(voter.commitPosition + 1));
         }
         voter.raiseMark(record.getMark());
-        stablePosition = Math.max(
-                stablePosition,
+        voter.stablePosition = Math.max(
+                voter.stablePosition,
                 Math.max(record.getStablePosition(), record.getSkip().getPosition()));
+        // The rows that made an earlier entry stable may have been lost since.
+        if (voter.stablePosition > stablePosition
+                && voter.committedNode.findPrefix(voter.stablePosition).lossCount == epochs.getLossCount()) {
+            stablePosition = voter.stablePosition;
+        }
+        durability.recordForkSide(voter);
         checkRetention(voter);
+    }
+
+    private void skipEntries(int memberId, Skip skip) {
+        VoterImage voter = getVoter(memberId);
+        long position = skip.getPosition();
+        if (isRecovering(memberId) && tree.findDurableNode(position) == null) {
+            recoveryPositions.add(position);
+        }
+        announcePosition(position, voter.name);
+        voter.advanceCommitPosition(position);
+        HistoryNode node = tree.findNodeById(position, skip.getState().getHistoryId());
+        voter.committedNode = node != null
+                ? node
+                : tree.listNodes(position).stream().findFirst().orElse(voter.committedNode);
+    }
+
+    private void installRows(int memberId, GroupRecord record) {
+        VoterImage voter = getVoter(memberId);
+        HistoryNode node = tree.findNodeById(
+                voter.commitPosition, record.getInstalledState().getHistoryId());
+        if (node == null && isRecovering(memberId)) {
+            node = recoverRows(memberId, record);
+        }
+        if (node == null) {
+            throw new Violation(
+                    "agreement",
+                    "%s installs a state at position %d that was not chosen"
+                            .formatted(voter.name, voter.commitPosition));
+        }
+        voter.committedNode = node;
+        voter.hasRows = true;
+        voter.hasAlteredRows = false;
+    }
+
+    /** Adds the state in which the member has the latest rows of a source, or no rows, at a later position. */
+    private HistoryNode recoverRows(int memberId, GroupRecord record) {
+        long position = getVoter(memberId).commitPosition;
+        HistoryNode rowsNode = tree.getRoot();
+        if (record.getSnapshotEffectsCount() > 0) {
+            for (VoterImage source : listVoters(ShardRecords.streamCopySourceIds(epochs.getAdoptedRecord(memberId))
+                    .boxed()
+                    .toList())) {
+                if (source.hasRows && source.commitPosition > rowsNode.position && source.commitPosition < position) {
+                    rowsNode = source.committedNode;
+                }
+            }
+        }
+        // Like an entry from before the loss, the state is not yet held by a majority.
+        HistoryNode node = new HistoryNode(
+                rowsNode,
+                position,
+                null,
+                record.getInstalledState(),
+                Ballot.getDefaultInstance(),
+                epochs.getLossCount() - 1);
+        addNode(node);
+        durability.extendDurablePath(node, true);
+        onNodeAdded.accept(node);
+        return node;
+    }
+
+    private boolean isRecovering(int memberId) {
+        return hasPermittedLoss() && epochs.getAdoptedRecord(memberId).getIsRecovering();
     }
 
     /** Checks that a message promises nothing that its sender could forget. */
@@ -183,7 +333,10 @@ final class ConsensusChecker {
         commitRule.recordMark(epochs.getSite(memberId), receipt.ballot(), position);
         boolean isDurable = receipt.isMark()
                 ? voter.coversPosition(receipt.ballot(), position)
-                : Math.max(getVotes(receipt.ballot()).getPosition(memberId), voter.commitPosition) >= position;
+                : Math.max(getVotes(receipt.ballot()).getPosition(memberId), voter.commitPosition) >= position
+                        || (hasPermittedLoss()
+                                && voter.acceptedBallot.equals(receipt.ballot())
+                                && voter.lastPosition >= position);
         requireTrue(
                 isDurable,
                 "vote before sync",
@@ -198,15 +351,24 @@ final class ConsensusChecker {
         VoterImage voter = getVoter(memberId);
         long position = voter.commitPosition + 1;
         announcePosition(position, voter.name);
-        Entry chosenEntry = chosenEntries.get((int) position - 1).entry;
+        HistoryNode node = tree.findChosenNode(position, entry);
+        if (node == null) {
+            throw new Violation(
+                    "agreement",
+                    "%s commits an entry at position %d that was not chosen".formatted(voter.name, position));
+        }
+        boolean mixesRows = voter.hasRows && !voter.committedNode.equals(node.getParent());
+        voter.hasAlteredRows |= mixesRows;
         requireTrue(
-                Objects.equals(chosenEntry, entry),
-                "agreement",
-                "%s commits an entry at position %d that was not chosen",
+                !mixesRows || durability.isForkOpen(),
+                "mixed histories",
+                "%s applies position %d to the rows of another history",
                 voter.name,
                 position);
+        announceNode(node, voter.name);
+        voter.committedNode = node;
         if (position == 1) {
-            Placement placement = chosenEntry.getState().getPlacement();
+            Placement placement = node.state.getPlacement();
             voter.hasRows &=
                     ((placement.getFullSites() | placement.getPromotedSites()) >> epochs.getSite(memberId) & 1) != 0;
         }
@@ -229,8 +391,12 @@ final class ConsensusChecker {
                             voter.name,
                             position,
                             ballot.getRound());
-                    if (position <= chosenEntries.size()) {
-                        ChosenEntry chosen = chosenEntries.get((int) (position - 1));
+                    HistoryNode chosen = tree.findDurableNode(position);
+                    // A voter whose epoch precedes a loss may hold a ballot that the others have forgotten.
+                    if (chosen != null
+                            && chosen.entry != null
+                            && chosen.lossCount == epochs.getLossCount()
+                            && isInLaterEpoch(memberId)) {
                         requireTrue(
                                 BALLOT_ORDER.compare(ballot, chosen.ballot) < 0 || chosen.entry.equals(entry),
                                 "agreement",
@@ -248,15 +414,82 @@ final class ConsensusChecker {
                 .add(new CastVote(batchSequence, ballot, epoch, castPositions.getOrDefault(epoch, 0L)));
         castPositions.merge(epoch, voter.lastPosition, Math::max);
         commitRule.recordAccept(epochs.getSite(memberId), ballot, voter.lastPosition);
-        long majorityPosition = epochs.computeMajorityPosition(votes.positions);
-        for (long position = chosenEntries.size() + 1L; position <= majorityPosition; position++) {
-            Entry entry = requireNonNull(votes.entries.get(position));
-            chosenEntries.add(new ChosenEntry(entry, ballot));
-            onChosen.accept(entry);
-        }
+        chooseEntries(memberId, ballot, epochs.computeMajorityPosition(votes.positions));
     }
 
-    /** Entries through the stable position may be gone, so a majority must hold rows that include them. */
+    /** Adds the entries of {@code ballot} through {@code majorityPosition} to the tree, after a vote of the member. */
+    private void chooseEntries(int memberId, Ballot ballot, long majorityPosition) {
+        BallotVotes votes = getVotes(ballot);
+        if (!votes.entries.containsKey(majorityPosition)) {
+            return;
+        }
+        long basePosition = majorityPosition;
+        while (votes.entries.containsKey(basePosition)
+                && tree.findChosenNode(basePosition, votes.entries.get(basePosition)) == null) {
+            basePosition--;
+        }
+        long baseId = basePosition == majorityPosition
+                ? requireNonNull(votes.entries.get(basePosition)).getState().getHistoryId()
+                : requireNonNull(votes.entries.get(basePosition + 1)).getPreviousHistoryId();
+        HistoryNode node = getChosenNode(basePosition, baseId, "The next entry");
+        List<HistoryNode> addedNodes = new ArrayList<>();
+        for (long position = basePosition + 1; position <= majorityPosition; position++) {
+            Entry entry = requireNonNull(votes.entries.get(position));
+            int lossCount = epochs.getLossCount() - (position <= votes.preLossPosition ? 1 : 0);
+            node = new HistoryNode(node, position, entry, entry.getState(), ballot, lossCount);
+            addNode(node);
+            addedNodes.add(node);
+        }
+        if (majorityPosition > votes.preLossPosition) {
+            durability.extendDurablePath(node, isInLaterEpoch(memberId));
+        }
+        addedNodes.forEach(onNodeAdded);
+    }
+
+    private void addNode(HistoryNode node) {
+        requireTrue(
+                tree.findNodeById(node.position, node.getHistoryId()) == null,
+                "history id",
+                "Two states of %s have position %d and id %x",
+                groupId,
+                node.position,
+                node.getHistoryId());
+        tree.addNode(node);
+    }
+
+    /** Returns whether the member's epoch has started after every permitted loss. */
+    private boolean isInLaterEpoch(int memberId) {
+        return epochs.getEpochLossCount(memberId) == epochs.getLossCount();
+    }
+
+    /** Called after {@link ShardEpochs#recordPermittedLoss}. */
+    void permitLoss(PermittedLoss loss) {
+        loss.survivorSets().forEach(survivorIds -> durability.permitLoss(listVoters(survivorIds)));
+        if (loss.cause() == PermittedLoss.Cause.MEMORY_SNAPSHOT) {
+            durability.openFork();
+        }
+        loss.rolledBackIncarnations().forEach((memberId, incarnation) -> {
+            votesByBallot
+                    .keySet()
+                    .removeIf(ballot -> ballot.getMemberId() == memberId && ballot.getIncarnation() > incarnation);
+            // A leader that the member has not contacted may still count the lost votes.
+            getVoter(memberId).mayLackVotes = false;
+        });
+        castVotes.clear();
+        for (BallotVotes votes : votesByBallot.values()) {
+            votes.preLossPosition = votes.entries.keySet().stream().reduce(0L, Math::max);
+            votes.castPositions
+                    .values()
+                    .forEach(positions ->
+                            positions.replaceAll((_, position) -> Math.min(position, tree.getDurableEnd().position)));
+        }
+        voters.values().forEach(voter -> voter.lostRowsPosition = 0);
+        stablePosition = 0;
+        commitRule.clearReceipts();
+    }
+
+    /** Entries through the stable position may be gone, so a majority must hold rows that include them. The repair of a
+     * fork discards the rows of one side. */
     private void checkRetention(VoterImage changedVoter) {
         int holderCount = 0;
         Shard record = epochs.getLatestRecord();
@@ -267,7 +500,7 @@ final class ConsensusChecker {
             holderCount += stablePosition == 0 || isExempt || getVoter(memberId).holdsRowsAt(stablePosition) ? 1 : 0;
         }
         requireTrue(
-                holderCount > record.getMemberIdsCount() / 2,
+                holderCount > record.getMemberIdsCount() / 2 || durability.isForkOpen(),
                 "retention",
                 "After a record of %s, only %d voters hold rows at stablePosition=%d",
                 changedVoter.name,
@@ -287,8 +520,10 @@ final class ConsensusChecker {
      * Revokes the member's votes in the batches after {@code lastSequence}, which are lost and whose sync no process
      * observed. An unannounced entry stops being chosen if it has a majority with those votes and none without them.
      * Called before {@link #rollBackImage}.
+     *
+     * @return the entries that are no longer chosen, last first
      */
-    void revokeUnobservedVotes(int memberId, long lastSequence) {
+    List<HistoryNode> revokeUnobservedVotes(int memberId, long lastSequence) {
         long previousMajorityPosition = computeCastMajorityPosition();
         List<CastVote> memberVotes = castVotes.getOrDefault(memberId, List.of());
         while (!memberVotes.isEmpty() && memberVotes.getLast().sequence > lastSequence) {
@@ -297,10 +532,13 @@ final class ConsensusChecker {
             requireNonNull(votes.castPositions.get(memberId)).put(vote.epoch, vote.previousPosition);
             requireNonNull(votes.positions.get(memberId)).merge(vote.epoch, vote.previousPosition, Math::min);
         }
-        long retainedPosition = Math.max(announcedPosition, computeCastMajorityPosition());
-        if (retainedPosition < chosenEntries.size() && previousMajorityPosition >= chosenEntries.size()) {
-            chosenEntries.subList((int) retainedPosition, chosenEntries.size()).clear();
+        long retainedPosition = Math.max(tree.findAnnouncedEnd().position, computeCastMajorityPosition());
+        List<HistoryNode> revokedNodes = new ArrayList<>();
+        while (retainedPosition < tree.getDurableEnd().position
+                && previousMajorityPosition >= tree.getDurableEnd().position) {
+            revokedNodes.add(tree.removeDurableEnd());
         }
+        return revokedNodes;
     }
 
     /** Returns the highest position that has a majority in any ballot, including withdrawn votes. */
@@ -368,12 +606,32 @@ final class ConsensusChecker {
         checkRetention(dropped);
     }
 
+    /** A map that does not know the member's earlier disk has given its id to an empty node. */
+    void resetMember(int memberId) {
+        voters.remove(memberId);
+        earlierImages.remove(memberId);
+        castVotes.remove(memberId);
+        votesByBallot.keySet().removeIf(ballot -> ballot.getMemberId() == memberId);
+    }
+
+    private List<VoterImage> listVoters(Collection<Integer> memberIds) {
+        return memberIds.stream()
+                .filter(epochs::hasDisk)
+                .map(voters::get)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
     private VoterImage getVoter(int memberId) {
         return voters.computeIfAbsent(
                 memberId,
-                _ -> new VoterImage("%s at member %d of site %s"
-                        .formatted(
-                                groupId, memberId, ClusterSettings.Topology.formatSiteName(epochs.getSite(memberId)))));
+                _ -> new VoterImage(
+                        "%s at member %d of site %s"
+                                .formatted(
+                                        groupId,
+                                        memberId,
+                                        ClusterSettings.Topology.formatSiteName(epochs.getSite(memberId))),
+                        tree.getRoot()));
     }
 
     private BallotVotes getVotes(Ballot ballot) {

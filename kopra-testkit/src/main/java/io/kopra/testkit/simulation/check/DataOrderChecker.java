@@ -10,33 +10,54 @@ import io.kopra.testkit.simulation.workload.ActionRegistry;
 import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongPredicate;
 
 /**
  * Checks real-time order from the {@link Ledger} data in requests and responses alone. It uses no position, message or
  * WAL record, so it holds even if those mislead the other checks. Deleting a group resets its count, and ends its check.
+ * It gets no response from a state that may be lost.
  */
 final class DataOrderChecker {
     private final String groupId;
     private final Map<Long, Long> actionIdsByNumber = new HashMap<>();
     private final Map<Long, Long> numbersByActionId = new HashMap<>();
     private final Map<Long, Long> commitFloors = new HashMap<>();
+    private final Map<Long, Long> floorsByRequestId = new HashMap<>();
+    private final LongPredicate isSentAgain;
     private long highestCount;
     private boolean mayBeDeleted;
 
-    DataOrderChecker(String groupId) {
+    /** {@code isSentAgain} selects the ids of the actions that a sender has enqueued both before and after a loss. */
+    DataOrderChecker(String groupId, LongPredicate isSentAgain) {
+        this.isSentAgain = isSentAgain;
         this.groupId = groupId;
     }
 
-    /** Returns the highest count that a client had seen before {@code request}, or before its first copy. */
-    long recordRequest(Request request) {
-        mayBeDeleted |= request.getCommit().hasDeleteGroup();
-        return request.hasCommit()
-                ? commitFloors.computeIfAbsent(
-                        ActionRegistry.decodeId(request.getCommit().getTransactionId()), _ -> highestCount)
-                : highestCount;
+    /** Records the highest count that a client had seen before {@code request}, or before its first copy. */
+    void recordRequest(Request request) {
+        mayBeDeleted |=
+                request.getCommit().hasDeleteGroup() || request.getCommit().hasRestoreChunk();
+        floorsByRequestId.put(
+                request.getRequestId(),
+                request.hasCommit()
+                        ? commitFloors.computeIfAbsent(
+                                ActionRegistry.decodeId(request.getCommit().getTransactionId()), _ -> highestCount)
+                        : highestCount);
     }
 
-    void checkResponse(Request request, long floorCount, Response response) {
+    /** Forgets the numbers above {@code survivingCount}, whose loss is permitted. */
+    void truncateNumbers(long survivingCount) {
+        actionIdsByNumber.keySet().removeIf(number -> number > survivingCount);
+        numbersByActionId.values().removeIf(number -> number > survivingCount);
+        commitFloors.replaceAll((_, count) -> Math.min(count, survivingCount));
+        floorsByRequestId.replaceAll((_, count) -> Math.min(count, survivingCount));
+        highestCount = Math.min(highestCount, survivingCount);
+    }
+
+    /** A read must be one of {@link Ledger#createRead}, and a commit one of an action. */
+    void checkResponse(Request request, Response response) {
+        long floorCount = Objects.requireNonNull(floorsByRequestId.get(request.getRequestId()));
         if (mayBeDeleted || response.hasError()) {
             return;
         }
@@ -90,7 +111,7 @@ final class DataOrderChecker {
                 firstActionId,
                 actionId);
         requireTrue(
-                firstNumber == number,
+                firstNumber == number || isSentAgain.test(actionId),
                 "data order",
                 "Action %d has numbers %d and %d in %s",
                 actionId,

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The parts of a log entry that the checks need.
  *
  * @param userMutations with the keys that clients use
+ * @param stagingMutations the same for the rows that a restore stages, or has just replaced
  * @param ledgerActionId the action whose ledger row the entry writes, or 0
  * @param commitId the commit whose success the entry records, or 0
  * @param addedDeadLetter its key is the dead letter's id
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 record DecodedEntry(
         GroupState state,
         List<Mutation> userMutations,
+        List<Mutation> stagingMutations,
         long ledgerActionId,
         long commitId,
         @Nullable Row addedDeadLetter,
@@ -38,6 +40,8 @@ record DecodedEntry(
     static DecodedEntry decodeEntry(Entry entry) {
         RowSpace userSpace = RowSpace.getUserSpace(entry.getState());
         List<Mutation> userMutations = new ArrayList<>();
+        RowSpace stagingSpace = RowSpace.getStagingSpace(entry.getState());
+        List<Mutation> stagingMutations = new ArrayList<>();
         long ledgerActionId = 0;
         long commitId = 0;
         Row addedDeadLetter = null;
@@ -51,6 +55,8 @@ record DecodedEntry(
                     if (Ledger.isLedgerRow(mutation.getPut())) {
                         ledgerActionId = Ledger.decodeActionId(mutation.getPut().getValue());
                     }
+                } else if (stagingSpace.containsMutation(stored)) {
+                    stagingMutations.add(stagingSpace.decodeMutation(stored));
                 } else if (RowSpace.TRANSACTION_IDS.containsMutation(stored) && stored.hasPut()) {
                     commitId = TransactionRecord.parseFrom(stored.getPut().getValue())
                                     .hasError()
@@ -74,6 +80,7 @@ record DecodedEntry(
         return new DecodedEntry(
                 entry.getState(),
                 userMutations,
+                stagingMutations,
                 ledgerActionId,
                 commitId,
                 addedDeadLetter,

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.check;
 
+import com.google.common.collect.Maps;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Frame;
@@ -61,6 +62,13 @@ final class GrantTracker {
                 grants.put(frame.getSenderMemberId(), issuedGrants);
             }
         }
+    }
+
+    /** Forgets the grants to the holder's incarnations above {@code incarnation}, which later processes will repeat. */
+    void removeLostGrants(int holderId, int incarnation) {
+        grants.replaceAll((_, issuedGrants) -> Map.copyOf(Maps.filterEntries(
+                issuedGrants,
+                grant -> grant.getKey().holderId != holderId || grant.getValue().holderIncarnation <= incarnation)));
     }
 
     void recordStop(Machine machine) {

@@ -2,10 +2,13 @@ package io.kopra.testkit.simulation.check;
 
 import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeadLetter;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.KeyRange;
 import io.kopra.core.proto.Placement;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
 import io.kopra.testkit.simulation.cluster.Violation;
@@ -13,30 +16,36 @@ import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replays one group's chosen entries on the reference model. Each must be exactly what one requested commit or one due
- * message does to the version before it, which makes the history serializable in log order.
+ * message does to the version before it, which makes each path of the {@link HistoryTree} serializable in log order.
  */
 final class GroupHistory {
-    /** Reverts one change that the entry at {@code position} made to the queues. */
-    private record QueueUndo(long position, Runnable action) {}
-
     private final String groupId;
     private final ActionRegistry registry;
     private final QueueChecker queueChecker;
-    private final List<GroupVersion> versions = new ArrayList<>(List.of(GroupVersion.EMPTY));
+    private final Map<HistoryNode, GroupVersion> versions = new HashMap<>();
     private final Map<Long, CommitRequest> requestedCommits = new HashMap<>();
-    private final Map<Long, Long> positionsById = new HashMap<>();
+    private final ListMultimap<Long, HistoryNode> executionsById = ArrayListMultimap.create();
     private final Map<Long, ErrorCode> refusalsById = new HashMap<>();
-    private final NavigableSet<Long> deletionPositions = new TreeSet<>();
-    private final List<QueueUndo> queueUndoLog = new ArrayList<>();
+    /** The commits that were requested before a loss and are not durable. A lost state may have refused them. */
+    private final Set<Long> preLossCommitIds = new HashSet<>();
+
+    private final List<HistoryNode> deletions = new ArrayList<>();
+    /** The deletions, and the last chunks of restores. */
+    private final List<HistoryNode> resets = new ArrayList<>();
+
+    private @Nullable KeyRange unmodeledRange;
 
     GroupHistory(String groupId, ActionRegistry registry, QueueChecker queueChecker) {
         this.groupId = groupId;
@@ -44,23 +53,38 @@ final class GroupHistory {
         this.queueChecker = queueChecker;
     }
 
-    long getLastPosition() {
-        return versions.size() - 1L;
+    GroupVersion getVersion(HistoryNode node) {
+        return node.parent == null ? GroupVersion.EMPTY : Objects.requireNonNull(versions.get(node));
     }
 
-    GroupVersion getVersion(long position) {
-        return versions.get((int) position);
+    /** Returns the position at which the commit or action {@code id} took effect in the history of {@code end}, or 0. */
+    long findPosition(long id, HistoryNode end) {
+        return executionsById.get(id).stream()
+                .filter(node -> node.isPrefixOf(end))
+                .mapToLong(node -> node.position)
+                .findFirst()
+                .orElse(0);
     }
 
-    /** Returns the position of the commit or action {@code id}, or 0 if it has taken no effect. */
-    long findPosition(long id) {
-        return positionsById.getOrDefault(id, 0L);
+    /** Returns the deletions of the group that follow {@code node} in any history. */
+    Stream<HistoryNode> streamLaterDeletions(HistoryNode node) {
+        return deletions.stream().filter(deletion -> deletion.position > node.position && node.isPrefixOf(deletion));
     }
 
-    /** Returns whether the group was deleted after {@code position}, at or before {@code lastPosition}. */
-    boolean hasDeletionBetween(long position, long lastPosition) {
-        Long deletionPosition = deletionPositions.higher(position);
-        return deletionPosition != null && deletionPosition <= lastPosition;
+    /** Returns the last deletion or restore in the history of {@code end}. */
+    Optional<HistoryNode> findLastReset(HistoryNode end) {
+        return resets.reversed().stream().filter(node -> node.isPrefixOf(end)).findFirst();
+    }
+
+    void setUnmodeledRange(KeyRange range) {
+        unmodeledRange = range;
+    }
+
+    /** Called after the durable path has been shortened. */
+    void recordPermittedLoss() {
+        requestedCommits.keySet().stream()
+                .filter(id -> findDurableExecution(id) == null)
+                .forEach(preLossCommitIds::add);
     }
 
     void recordRequest(CommitRequest commit) {
@@ -72,30 +96,44 @@ final class GroupHistory {
         checkNotRefused(id);
     }
 
-    void appendEntry(DecodedEntry entry) {
-        GroupVersion previous = versions.getLast();
+    void addNode(HistoryNode node) {
+        if (node.entry == null) {
+            versions.put(node, getVersion(node.getParent()).recoverRows(node.state));
+        } else {
+            checkEntry(node, DecodedEntry.decodeEntry(node.entry));
+        }
+    }
+
+    private void checkEntry(HistoryNode node, DecodedEntry entry) {
+        GroupVersion previous = getVersion(node.getParent());
         GroupVersion version = previous.applyEntry(entry);
-        versions.add(version);
+        versions.put(node, version);
         CommitRequest commit = requestedCommits.get(entry.commitId() != 0 ? entry.commitId() : entry.ledgerActionId());
         if (commit != null) {
-            checkCommit(commit, version);
+            checkCommit(node, commit);
         }
         boolean isDeletion = commit != null && commit.hasDeleteGroup();
         if (isDeletion) {
-            deletionPositions.add(getLastPosition());
-            recordQueueUndo(queueChecker.discardOwnMessages(groupId));
+            deletions.add(node);
+            queueChecker.discardOwnMessages(groupId, node);
         }
         requireTrue(
                 isDeletion ? version.deadLetters().isEmpty() : !entry.removesAllDeadLetters(),
                 "dead letter",
                 "Position %d of %s must remove all dead letters if and only if it deletes the group",
-                getLastPosition(),
+                node.position,
                 groupId);
-        Map<ByteString, ByteString> expectedRows = isDeletion ? Map.of() : previous.rows();
+        NavigableMap<ByteString, ByteString> expectedRows = isDeletion ? GroupVersion.EMPTY.rows() : previous.rows();
+        if (commit != null && commit.getRestoreChunk().getIsLast()) {
+            expectedRows = previous.finishRestore(commit.getRestoreChunk());
+        }
+        if (isDeletion || node.state.getUsesAlternateRows() != previous.state().getUsesAlternateRows()) {
+            resets.add(node);
+        }
         if (entry.ledgerActionId() != 0) {
             Action action = getAction(entry.ledgerActionId());
             if (commit == null) {
-                recordQueueUndo(queueChecker.consumeMessage(groupId, action));
+                queueChecker.consumeMessage(groupId, node, action);
                 requireTrue(
                         !previous.state().getIsDeleted(),
                         "deleted receiver",
@@ -116,7 +154,7 @@ final class GroupHistory {
                         action.id());
             }
             if (commit == null || commit.hasResolveDeadLetter()) {
-                recordExecution(action.id());
+                recordExecution(node, action.id());
             }
             requireTrue(
                     !previous.isBlocked(action),
@@ -125,47 +163,49 @@ final class GroupHistory {
                     action.id(),
                     groupId);
             expectedRows = previous.executeAction(action);
-            recordQueueUndo(queueChecker.enqueueMessages(groupId, action));
+            queueChecker.enqueueMessages(groupId, node, action);
         }
         requireTrue(
-                version.rows().equals(expectedRows),
+                version.matchesRows(expectedRows, unmodeledRange),
                 "serializability",
                 "Position %d of %s is not action %d applied to the position before it",
-                getLastPosition(),
+                node.position,
                 groupId,
                 entry.ledgerActionId());
-        checkDeadLetters(entry, commit, previous);
+        checkDeadLetters(node, entry, commit);
     }
 
-    /** Reverts the entries after {@code lastPosition}, which are no longer chosen. */
-    void truncateEntries(long lastPosition) {
-        while (!queueUndoLog.isEmpty() && queueUndoLog.getLast().position > lastPosition) {
-            queueUndoLog.removeLast().action.run();
-        }
-        while (getLastPosition() > lastPosition) {
-            versions.removeLast();
-        }
-        positionsById.values().removeIf(position -> position > lastPosition);
-        deletionPositions.tailSet(lastPosition, false).clear();
+    /** Reverts the entry of {@code node}, which is no longer chosen. */
+    void revokeNode(HistoryNode node) {
+        queueChecker.revokeNode(node);
+        versions.remove(node);
+        executionsById.values().removeIf(node::equals);
+        deletions.remove(node);
+        resets.remove(node);
     }
 
-    private void recordQueueUndo(Runnable action) {
-        queueUndoLog.add(new QueueUndo(getLastPosition(), action));
-    }
-
-    private void checkCommit(CommitRequest commit, GroupVersion version) {
+    private void checkCommit(HistoryNode node, CommitRequest commit) {
         long id = ActionRegistry.decodeId(commit.getTransactionId());
-        recordExecution(id);
+        recordExecution(node, id);
         requireTrue(
-                !commit.hasBasePosition() || getLastPosition() == commit.getBasePosition() + 1,
+                !commit.hasBasePosition() || node.position == commit.getBasePosition() + 1,
                 "base position",
                 "Commit %d on %s has basePosition=%d and took position %d",
                 id,
                 groupId,
                 commit.getBasePosition(),
-                getLastPosition());
+                node.position);
+        requireTrue(
+                !commit.hasBasePosition()
+                        || commit.getHistoryId() == node.getParent().getHistoryId(),
+                "lost base",
+                "Commit %d on %s has historyId=%x and follows id %x",
+                id,
+                groupId,
+                commit.getHistoryId(),
+                node.getParent().getHistoryId());
         if (commit.hasSetPlacement()) {
-            Placement placement = version.state().getPlacement();
+            Placement placement = node.state.getPlacement();
             int fullSites = commit.getSetPlacement().getFullSitesList().stream()
                     .mapToInt(name -> 1 << (name.charAt(0) - 'a'))
                     .sum();
@@ -180,7 +220,8 @@ final class GroupHistory {
         }
     }
 
-    private void checkDeadLetters(DecodedEntry entry, @Nullable CommitRequest commit, GroupVersion previous) {
+    private void checkDeadLetters(HistoryNode node, DecodedEntry entry, @Nullable CommitRequest commit) {
+        GroupVersion previous = getVersion(node.getParent());
         ByteString resolvedId = commit != null && commit.hasResolveDeadLetter()
                 ? commit.getResolveDeadLetter().getDeadLetterId()
                 : null;
@@ -188,13 +229,18 @@ final class GroupHistory {
                 Objects.equals(entry.removedDeadLetterId(), resolvedId),
                 "dead letter",
                 "Position %d of %s does not remove exactly the dead letter that it resolves",
-                getLastPosition(),
+                node.position,
                 groupId);
         if (entry.addedDeadLetter() != null) {
             DeadLetter deadLetter =
                     DecodedEntry.decodeDeadLetter(entry.addedDeadLetter().getValue());
+            if (unmodeledRange != null
+                    && deadLetter.getMessage().hasProcedureCall()
+                    && !deadLetter.getMessage().getProcedureCall().getName().equals(registry.getName())) {
+                return;
+            }
             Action action = getAction(Action.decodeActionId(deadLetter.getMessage()));
-            recordQueueUndo(queueChecker.consumeMessage(groupId, action));
+            queueChecker.consumeMessage(groupId, node, action);
             requireTrue(
                     previous.state().getIsDeleted() || previous.isBlocked(action),
                     "dead letter",
@@ -205,28 +251,38 @@ final class GroupHistory {
         }
     }
 
-    private void recordExecution(long id) {
-        Long firstPosition = positionsById.put(id, getLastPosition());
+    /** A sender that has lost an entry may send its action again, and the receiver then executes both messages. */
+    private void recordExecution(HistoryNode node, long id) {
+        long earlierCount = executionsById.get(id).stream()
+                .filter(earlier -> earlier.isPrefixOf(node))
+                .count();
         requireTrue(
-                firstPosition == null,
+                earlierCount < Math.max(1, queueChecker.countMessages(groupId, id)),
                 "exactly once",
                 "Commit %d is at positions %d and %d of %s",
                 id,
-                firstPosition,
-                getLastPosition(),
+                findPosition(id, node),
+                node.position,
                 groupId);
+        executionsById.put(id, node);
         checkNotRefused(id);
     }
 
     private void checkNotRefused(long id) {
-        requireTrue(
-                !refusalsById.containsKey(id) || !positionsById.containsKey(id),
-                "refused commit",
-                "Commit %d was refused with %s, and is at position %d of %s",
-                id,
-                refusalsById.get(id),
-                findPosition(id),
-                groupId);
+        HistoryNode execution = findDurableExecution(id);
+        if (execution != null && refusalsById.containsKey(id) && !preLossCommitIds.contains(id)) {
+            throw new Violation(
+                    "refused commit",
+                    "Commit %d was refused with %s, and is at position %d of %s"
+                            .formatted(id, refusalsById.get(id), execution.position, groupId));
+        }
+    }
+
+    private @Nullable HistoryNode findDurableExecution(long id) {
+        return executionsById.get(id).stream()
+                .filter(node -> node.isDurable)
+                .findFirst()
+                .orElse(null);
     }
 
     private Action getAction(long id) {

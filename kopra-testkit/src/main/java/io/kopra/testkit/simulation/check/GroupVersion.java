@@ -9,6 +9,7 @@ import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.proto.GroupState;
@@ -21,19 +22,23 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reference model of a group at one position. Its maps never change.
  *
+ * @param stagedRows the rows of an unfinished restore
  * @param mutations the changes to user rows that led here from the previous position
  */
 record GroupVersion(
         GroupState state,
         NavigableMap<ByteString, ByteString> rows,
+        NavigableMap<ByteString, ByteString> stagedRows,
         NavigableMap<ByteString, ByteString> deadLetters,
         List<Mutation> mutations) {
     static final GroupVersion EMPTY = new GroupVersion(
             GroupState.getDefaultInstance(),
+            new TreeMap<>(KeyRanges.KEY_ORDER),
             new TreeMap<>(KeyRanges.KEY_ORDER),
             new TreeMap<>(KeyRanges.KEY_ORDER),
             List.of());
@@ -50,11 +55,33 @@ record GroupVersion(
             deadLetterMutations.add(
                     Mutation.newBuilder().setPut(entry.addedDeadLetter()).build());
         }
+        boolean switchesRows = entry.state().getUsesAlternateRows() != state.getUsesAlternateRows();
         return new GroupVersion(
                 entry.state(),
-                applyMutations(rows, entry.userMutations()),
+                applyMutations(switchesRows ? stagedRows : rows, entry.userMutations()),
+                applyMutations(switchesRows ? rows : stagedRows, entry.stagingMutations()),
                 applyMutations(deadLetters, deadLetterMutations),
                 entry.userMutations());
+    }
+
+    /** Returns the version after a recovery has installed these rows with {@code recoveredState}. */
+    GroupVersion recoverRows(GroupState recoveredState) {
+        return new GroupVersion(recoveredState, rows, stagedRows, deadLetters, List.of());
+    }
+
+    /** Returns the rows after the last chunk of a restore. */
+    NavigableMap<ByteString, ByteString> finishRestore(RestoreChunk chunk) {
+        return applyMutations(
+                chunk.getChunkIndex() == 0 ? EMPTY.rows : stagedRows,
+                chunk.getRowsList().stream()
+                        .map(row -> Mutations.createPut(row.getKey(), row.getValue()))
+                        .toList());
+    }
+
+    /** Returns whether the rows equal {@code expectedRows}, apart from those in {@code ignoredRange}. */
+    boolean matchesRows(NavigableMap<ByteString, ByteString> expectedRows, @Nullable KeyRange ignoredRange) {
+        List<Mutation> deletion = ignoredRange == null ? List.of() : List.of(Mutations.createDeleteRange(ignoredRange));
+        return applyMutations(rows, deletion).equals(applyMutations(expectedRows, deletion));
     }
 
     long getCount() {

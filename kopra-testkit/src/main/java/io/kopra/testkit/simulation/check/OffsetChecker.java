@@ -33,14 +33,16 @@ public final class OffsetChecker {
             return false;
         }
         Violation.requireTrue(
-                response.hasError() || request.getRead().getConsistency() == Consistency.AT_LEAST,
+                response.hasError()
+                        || request.getRead().getConsistency() == Consistency.AT_LEAST
+                        || request.getWatch().getIsPositionsOnly(),
                 "reused position",
                 "Request %d on %s names position %d, and succeeded at position %d",
                 request.getRequestId(),
                 request.getGroupId(),
                 position,
                 response.getPosition());
-        return response.hasError();
+        return true;
     }
 
     static Request removeOffsets(Request request) {

@@ -1,97 +1,142 @@
 package io.kopra.testkit.simulation.check;
 
 import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
-import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import io.kopra.testkit.simulation.cluster.Violation;
 import io.kopra.testkit.simulation.workload.Action;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that each receiver consumes each message of a chosen entry once, in the order of its sender. Each mutator
- * returns its undo action. One group's undo actions must run in reverse order.
+ * Checks that each receiver consumes each message of a chosen entry once, in the order of its sender. A message of a lost
+ * entry may be consumed once or never. If its sending action runs again after the loss, that is a second message.
  */
 final class QueueChecker {
     private record Delivery(String receiverGroupId, long actionId) {}
 
     private record Channel(String senderGroupId, String receiverGroupId) {}
 
-    private final Map<Channel, Deque<Long>> pendingActionIds = new HashMap<>();
-    private final SequencedMap<Delivery, Channel> pendingDeliveries = new LinkedHashMap<>();
+    /** {@code predecessor} is the channel's previous message in the history of {@code node}. */
+    private static final class Message {
+        final Channel channel;
+        final Delivery delivery;
+        final Event sending;
+        final @Nullable Message predecessor;
 
-    Runnable enqueueMessages(String senderGroupId, Action sender) {
-        List<Delivery> deliveries = new ArrayList<>();
+        Message(Channel channel, Delivery delivery, Event sending, @Nullable Message predecessor) {
+            this.channel = channel;
+            this.delivery = delivery;
+            this.sending = sending;
+            this.predecessor = predecessor;
+        }
+    }
+
+    /** {@code sequence} orders the events of all groups. */
+    private record Event(HistoryNode node, long sequence) {}
+
+    private final ListMultimap<Channel, Message> messagesByChannel = ArrayListMultimap.create();
+    private final ListMultimap<Delivery, Message> messagesByDelivery =
+            MultimapBuilder.linkedHashKeys().arrayListValues().build();
+    private final ListMultimap<Delivery, Event> consumptions = ArrayListMultimap.create();
+    private long lastSequence;
+
+    void enqueueMessages(String senderGroupId, HistoryNode node, Action sender) {
         for (Action.Send send : sender.sends()) {
             for (String receiverGroupId : send.receiverGroupIds()) {
                 Channel channel = new Channel(senderGroupId, receiverGroupId);
-                pendingActionIds
-                        .computeIfAbsent(channel, _ -> new ArrayDeque<>())
-                        .add(send.action().id());
                 Delivery delivery = new Delivery(receiverGroupId, send.action().id());
-                pendingDeliveries.put(delivery, channel);
-                deliveries.add(delivery);
+                Message message =
+                        new Message(channel, delivery, new Event(node, ++lastSequence), findLastMessage(channel, node));
+                messagesByChannel.put(channel, message);
+                messagesByDelivery.put(delivery, message);
             }
         }
-        return () -> deliveries.forEach(this::revokeDelivery);
     }
 
-    private void revokeDelivery(Delivery delivery) {
-        Channel channel = pendingDeliveries.remove(delivery);
-        requireTrue(
-                channel != null,
-                "queue exactly once",
-                "%s consumed action %d, whose sending entry was never committed",
-                delivery.receiverGroupId,
-                delivery.actionId);
-        requireNonNull(pendingActionIds.get(channel)).removeLastOccurrence(delivery.actionId);
+    /** Returns how many entries have sent the action to the receiver. It is above 1 only after a loss. */
+    int countMessages(String receiverGroupId, long actionId) {
+        return messagesByDelivery.get(new Delivery(receiverGroupId, actionId)).size();
     }
 
-    /** Records that the receiver applied the message, or made it a dead letter. */
-    Runnable consumeMessage(String receiverGroupId, Action action) {
-        Channel channel = pendingDeliveries.remove(new Delivery(receiverGroupId, action.id()));
+    /** Records that the receiver's {@code node} applied the message, or made it a dead letter. */
+    void consumeMessage(String receiverGroupId, HistoryNode node, Action action) {
+        Delivery delivery = new Delivery(receiverGroupId, action.id());
+        List<Message> messages = messagesByDelivery.get(delivery);
         requireTrue(
-                channel != null,
+                consumptions.get(delivery).stream()
+                                .filter(event -> event.node.isPrefixOf(node))
+                                .count()
+                        < messages.size(),
                 "queue exactly once",
                 "%s consumes action %d, which was consumed before or never sent",
                 receiverGroupId,
                 action.id());
-        long expectedId = requireNonNull(pendingActionIds.get(channel)).remove();
-        requireTrue(
-                expectedId == action.id(),
-                "queue order",
-                "%s delivers action %d before action %d",
-                channel,
-                action.id(),
-                expectedId);
-        return () -> restoreMessage(requireNonNull(channel), expectedId);
-    }
-
-    private void restoreMessage(Channel channel, long actionId) {
-        pendingActionIds.computeIfAbsent(channel, _ -> new ArrayDeque<>()).addFirst(actionId);
-        pendingDeliveries.putFirst(new Delivery(channel.receiverGroupId, actionId), channel);
+        if (messages.stream().allMatch(message -> isPending(message.predecessor))) {
+            Message skipped = Objects.requireNonNull(messages.getLast().predecessor);
+            throw new Violation(
+                    "queue order",
+                    "%s delivers action %d before action %d"
+                            .formatted(skipped.channel, action.id(), skipped.delivery.actionId));
+        }
+        consumptions.put(delivery, new Event(node, ++lastSequence));
     }
 
     /** A deletion discards the group's pending messages to itself. Consuming one of them later is a violation. */
-    Runnable discardOwnMessages(String groupId) {
-        Channel channel = new Channel(groupId, groupId);
-        List<Long> discardedIds = List.copyOf(pendingActionIds.getOrDefault(channel, new ArrayDeque<>()));
-        pendingActionIds.remove(channel);
-        pendingDeliveries.values().removeIf(channel::equals);
-        return () -> discardedIds.reversed().forEach(actionId -> restoreMessage(channel, actionId));
+    void discardOwnMessages(String groupId, HistoryNode node) {
+        Message message = findLastMessage(new Channel(groupId, groupId), node);
+        for (; message != null; message = message.predecessor) {
+            consumptions.put(message.delivery, new Event(node, ++lastSequence));
+        }
     }
 
+    /** Forgets what {@code node} sent and consumed, since its entry was never committed. */
+    void revokeNode(HistoryNode node) {
+        consumptions.values().removeIf(event -> event.node.equals(node));
+        for (Message message : messagesByDelivery.values()) {
+            requireTrue(
+                    !message.sending.node.equals(node) || isPending(message),
+                    "queue exactly once",
+                    "%s consumed action %d, whose sending entry was never committed",
+                    message.delivery.receiverGroupId,
+                    message.delivery.actionId);
+        }
+        messagesByDelivery.values().removeIf(message -> message.sending.node.equals(node));
+        messagesByChannel.values().removeIf(message -> message.sending.node.equals(node));
+    }
+
+    /** Checks that every message of a durable entry has been consumed. */
     void checkDrained() {
-        requireTrue(
-                pendingDeliveries.isEmpty(),
-                "queue exactly once",
-                "%d messages were never consumed, the first is %s",
-                pendingDeliveries.size(),
-                pendingDeliveries.firstEntry());
+        List<Message> pending = messagesByDelivery.values().stream()
+                .filter(message -> message.sending.node.isDurable && isPending(message))
+                .toList();
+        if (!pending.isEmpty()) {
+            Message first = pending.getFirst();
+            throw new Violation(
+                    "queue exactly once",
+                    "%d messages were never consumed, the first is action %d from position %d in %s"
+                            .formatted(
+                                    pending.size(),
+                                    first.delivery.actionId,
+                                    first.sending.node.position,
+                                    first.channel));
+        }
+    }
+
+    /** A consumption counts even if the receiver has lost it, because the sender has been told of it. */
+    private boolean isPending(@Nullable Message message) {
+        return message != null
+                && consumptions.get(message.delivery).stream()
+                        .noneMatch(event -> event.sequence > message.sending.sequence);
+    }
+
+    private @Nullable Message findLastMessage(Channel channel, HistoryNode senderNode) {
+        return messagesByChannel.get(channel).reversed().stream()
+                .filter(message -> message.sending.node.isPrefixOf(senderNode))
+                .findFirst()
+                .orElse(null);
     }
 }

@@ -11,6 +11,7 @@ import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
+import io.kopra.testkit.simulation.cluster.Violation;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import io.kopra.testkit.simulation.workload.Ledger;
@@ -18,59 +19,90 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the responses about one group against its history. */
 final class ResponseChecker {
+    /**
+     * What was known when a request arrived.
+     *
+     * @param floor the last announced durable state
+     * @param isLost selects the states that no replica could serve any longer
+     */
+    record Arrival(HistoryNode floor, Predicate<HistoryNode> isLost) {}
+
     private final String groupId;
     private final ConsensusChecker consensus;
+    private final HistoryTree tree;
     private final GroupHistory history;
     private final ActionRegistry registry;
-    private final Map<Long, Long> positionsByPinId = new HashMap<>();
+    private final Map<Long, HistoryNode> nodesByPinId = new HashMap<>();
+    /** By commit id, the state that was committed when its first copy arrived. */
+    private final Map<Long, HistoryNode> commitFloors = new HashMap<>();
 
-    /** By commit id, the position that was committed when its first copy arrived. */
-    private final Map<Long, Long> commitFloors = new HashMap<>();
-
-    ResponseChecker(String groupId, ConsensusChecker consensus, GroupHistory history, ActionRegistry registry) {
+    ResponseChecker(
+            String groupId,
+            ConsensusChecker consensus,
+            HistoryTree tree,
+            GroupHistory history,
+            ActionRegistry registry) {
         this.groupId = groupId;
         this.consensus = consensus;
+        this.tree = tree;
         this.history = history;
         this.registry = registry;
     }
 
-    /** Returns the position that is committed when {@code request} arrives. */
-    long recordRequest(Request request) {
+    Arrival recordRequest(Request request) {
+        HistoryNode floor = tree.findAnnouncedEnd();
         if (request.hasCommit()) {
             history.recordRequest(request.getCommit());
-            commitFloors.putIfAbsent(
-                    ActionRegistry.decodeId(request.getCommit().getTransactionId()), consensus.getAnnouncedPosition());
+            commitFloors.putIfAbsent(ActionRegistry.decodeId(request.getCommit().getTransactionId()), floor);
         }
-        return consensus.getAnnouncedPosition();
+        return new Arrival(floor, consensus.captureLostNodes());
     }
 
-    void checkResponse(Request request, long floorPosition, Response response) {
+    /** Returns the state that {@code response} describes, or null if it is an error that describes none. */
+    @Nullable
+    HistoryNode checkResponse(Request request, Arrival arrival, Response response) {
         String source = "request " + request.getRequestId();
+        if (response.hasError() && !describesState(request, arrival, response, source)) {
+            return null;
+        }
+        HistoryNode node = consensus.announceState(response.getPosition(), response.getHistoryId(), source);
         if (response.hasError()) {
-            checkError(request, floorPosition, response, source);
-            return;
+            checkRefusal(node, request, arrival, response, source);
+            return node;
         }
-        consensus.announcePosition(response.getPosition(), source);
         switch (request.getOperationCase()) {
-            case READ -> checkRead(request.getRead(), floorPosition, response, source);
-            case WATCH -> checkWatch(request.getWatch(), response, source);
-            default -> checkAcknowledgement(request.getCommit(), floorPosition, response);
+            case READ -> checkRead(node, request.getRead(), arrival, response, source);
+            case WATCH -> checkWatch(node, request.getWatch(), response, source);
+            default -> checkAcknowledgement(node, request.getCommit(), arrival, response);
         }
+        requireTrue(
+                !arrival.isLost.test(node) || request.getRead().getConsistency() == Consistency.PINNED,
+                "lost base",
+                "%s on %s succeeded at position %d of a history that was lost before it arrived",
+                source,
+                groupId,
+                node.position);
+        return node;
     }
 
-    private void checkRead(ReadRequest read, long floorPosition, Response response, String source) {
-        long position = response.getPosition();
-        if (read.getConsistency() == Consistency.CURRENT) {
-            checkCurrent(position, floorPosition, source);
+    private void checkRead(HistoryNode node, ReadRequest read, Arrival arrival, Response response, String source) {
+        long position = node.position;
+        // A read at a minimum position that is lost becomes a current read.
+        boolean isFallback = read.getConsistency() == Consistency.AT_LEAST
+                && position < read.getPosition()
+                && consensus.hasPermittedLoss();
+        if (read.getConsistency() == Consistency.CURRENT || isFallback) {
+            checkCurrent(node, arrival.floor, source);
         }
         boolean isRequestedPosition = switch (read.getConsistency()) {
-            case AT_LEAST -> position >= read.getPosition();
+            case AT_LEAST -> position >= read.getPosition() || isFallback;
             case EXACT -> position == read.getPosition();
-            case PINNED -> Objects.equals(positionsByPinId.get(read.getPinId()), position);
+            case PINNED -> node.equals(nodesByPinId.get(read.getPinId()));
             default -> true;
         };
         requireTrue(
@@ -81,10 +113,13 @@ final class ResponseChecker {
                 read.getConsistency(),
                 groupId,
                 position);
-        if (read.getCreatesPin()) {
-            positionsByPinId.put(response.getPinId(), position);
+        if (read.getConsistency() == Consistency.EXACT) {
+            checkBase(node, read.getHistoryId(), source);
         }
-        GroupVersion version = history.getVersion(position);
+        if (read.getCreatesPin()) {
+            nodesByPinId.put(response.getPinId(), node);
+        }
+        GroupVersion version = history.getVersion(node);
         for (int index = 0; index < read.getQueriesCount(); index++) {
             requireTrue(
                     index < response.getResultsCount()
@@ -98,30 +133,24 @@ final class ResponseChecker {
         }
     }
 
-    private void checkWatch(WatchRequest watch, Response response, String source) {
+    private void checkWatch(HistoryNode end, WatchRequest watch, Response response, String source) {
         long afterPosition = watch.getAfterPosition();
         List<Change> expectedChanges = new ArrayList<>();
-        for (long position = afterPosition + 1; position <= response.getPosition(); position++) {
-            List<Mutation> mutations = history.getVersion(position).mutations();
+        HistoryNode node = end;
+        for (; node.position > afterPosition; node = node.getParent()) {
+            List<Mutation> mutations = history.getVersion(node).mutations();
+            Change.Builder change =
+                    Change.newBuilder().setPosition(node.position).setHistoryId(node.getHistoryId());
             if (watch.getIsPositionsOnly()) {
-                if (position == response.getPosition()) {
-                    expectedChanges.add(
-                            Change.newBuilder().setPosition(position).build());
+                if (node.equals(end)) {
+                    expectedChanges.add(change.build());
                 }
             } else if (!mutations.isEmpty()) {
-                expectedChanges.add(Change.newBuilder()
-                        .setPosition(position)
-                        .addAllMutations(mutations)
-                        .build());
+                expectedChanges.add(change.addAllMutations(mutations).build());
             }
         }
         requireTrue(
-                response.getPosition() >= afterPosition
-                        && response.getChangesList().stream()
-                                .map(change ->
-                                        change.toBuilder().clearHistoryId().build())
-                                .toList()
-                                .equals(expectedChanges),
+                node.position == afterPosition && response.getChangesList().equals(expectedChanges.reversed()),
                 "watch",
                 "%s got %d changes of %s after position %d through %d; expected %d",
                 source,
@@ -130,28 +159,55 @@ final class ResponseChecker {
                 afterPosition,
                 response.getPosition(),
                 expectedChanges.size());
+        // A watch of positions returns no change that depends on its base.
+        if (!watch.getIsPositionsOnly() || node.equals(end)) {
+            checkBase(node, watch.getHistoryId(), source);
+        }
     }
 
-    private void checkAcknowledgement(CommitRequest commit, long floorPosition, Response response) {
+    private void checkBase(HistoryNode base, long requestedId, String source) {
+        requireTrue(
+                base.getHistoryId() == requestedId,
+                "lost base",
+                "%s on %s has historyId=%x, and succeeded on id %x at position %d",
+                source,
+                groupId,
+                requestedId,
+                base.getHistoryId(),
+                base.position);
+    }
+
+    private void checkAcknowledgement(HistoryNode node, CommitRequest commit, Arrival arrival, Response response) {
         long id = ActionRegistry.decodeId(commit.getTransactionId());
         long position = response.getPosition();
+        if (commit.hasConditionalWrite()
+                && commit.getConditionalWrite().getStepsCount() == 0
+                && history.findPosition(id, node) == 0) {
+            checkCurrent(node, commitFloors.getOrDefault(id, arrival.floor), "commit " + id);
+            return;
+        }
         requireTrue(
-                history.findPosition(id) == position && position > 0,
+                history.findPosition(id, node) == position && position > 0,
                 "acknowledged commit",
                 "Commit %d was acknowledged at position %d of %s, and its position in the log is %d",
                 id,
                 position,
                 groupId,
-                history.findPosition(id));
-        if (response.getResult().isEmpty() && history.hasDeletionBetween(position, history.getLastPosition())) {
+                history.findPosition(id, tree.getDurableEnd()));
+        if (response.getResult().isEmpty()
+                && history.streamLaterDeletions(node).findAny().isPresent()) {
             return;
         }
         requireTrue(
-                !history.hasDeletionBetween(position, floorPosition),
+                history.streamLaterDeletions(node)
+                        .noneMatch(deletion -> deletion.isPrefixOf(arrival.floor.findDurablePrefix())),
                 "deleted data",
                 "Commit %d on %s returned its result after the group was deleted",
                 id,
                 groupId);
+        if (registry.findAction(id) == null) {
+            return;
+        }
         requireTrue(
                 !response.getResult().isEmpty() || !(commit.hasProcedureCall() || commit.hasConditionalWrite()),
                 "acknowledged commit",
@@ -160,8 +216,7 @@ final class ResponseChecker {
                 groupId);
         long number = Ledger.decodeCommittedNumber(commit, response);
         requireTrue(
-                registry.findAction(id) == null
-                        || number == history.getVersion(position).getCount(),
+                number == history.getVersion(node).getCount(),
                 "acknowledged commit",
                 "Commit %d on %s returned number %d, which is not the count at position %d",
                 id,
@@ -170,50 +225,61 @@ final class ResponseChecker {
                 position);
     }
 
-    /** A refusal that depends on the rows is a current read, and must be true of the position that it names. */
-    private void checkError(Request request, long floorPosition, Response response, String source) {
-        ErrorCode code = response.getError().getCode();
-        long position = response.getPosition();
-        if (request.getCommit().hasResolveDeadLetter()) {
-            return;
+    private boolean describesState(Request request, Arrival arrival, Response response, String source) {
+        if (response.getError().getCode() == ErrorCode.INVALID_REQUEST
+                && request.getRead().getConsistency() == Consistency.AT_LEAST
+                && request.getRead().getPosition() > arrival.floor.findDurablePrefix().position) {
+            return false;
         }
-        boolean isTrue = switch (code) {
-            case CONDITION_FAILED, PROCEDURE_FAILED -> {
-                consensus.announcePosition(position, source);
-                long id = ActionRegistry.decodeId(request.getCommit().getTransactionId());
-                checkCurrent(position, commitFloors.getOrDefault(id, floorPosition), source);
-                Action action = registry.findAction(id);
-                yield action != null && history.getVersion(position).isBlocked(action);
-            }
-            case STALE_POSITION -> {
-                consensus.announcePosition(position, source);
-                yield position
-                        != (request.hasRead()
-                                ? request.getRead().getPosition()
-                                : request.getCommit().getBasePosition());
-            }
-            case INVALID_REQUEST, LIMIT_EXCEEDED, PERMISSION_DENIED, ERROR_CODE_UNSPECIFIED -> false;
-            default -> true;
-        };
-        requireTrue(
-                isTrue,
-                "false refusal",
-                "%s on %s got %s at position %d: %s",
-                source,
-                groupId,
-                code,
-                position,
-                response.getError().getMessage());
+        return !request.getCommit().hasResolveDeadLetter()
+                && switch (response.getError().getCode()) {
+                    case CONDITION_FAILED, PROCEDURE_FAILED, STALE_POSITION -> true;
+                    case INVALID_REQUEST, LIMIT_EXCEEDED, PERMISSION_DENIED, ERROR_CODE_UNSPECIFIED ->
+                        throw createFalseRefusal(response, source);
+                    default -> false;
+                };
     }
 
-    private void checkCurrent(long position, long floorPosition, String source) {
+    /** A refusal that depends on the rows is a current read, and must be true of the position that it names. */
+    private void checkRefusal(HistoryNode node, Request request, Arrival arrival, Response response, String source) {
+        boolean isTrue;
+        if (response.getError().getCode() == ErrorCode.STALE_POSITION) {
+            isTrue = request.hasRead()
+                    ? node.position != request.getRead().getPosition()
+                            || node.getHistoryId() != request.getRead().getHistoryId()
+                    : node.position != request.getCommit().getBasePosition()
+                            || node.getHistoryId() != request.getCommit().getHistoryId();
+        } else {
+            long id = ActionRegistry.decodeId(request.getCommit().getTransactionId());
+            checkCurrent(node, commitFloors.getOrDefault(id, arrival.floor), source);
+            Action action = registry.findAction(id);
+            isTrue = action != null && history.getVersion(node).isBlocked(action);
+        }
+        if (!isTrue) {
+            throw createFalseRefusal(response, source);
+        }
+    }
+
+    private Violation createFalseRefusal(Response response, String source) {
+        return new Violation(
+                "false refusal",
+                "%s on %s got %s at position %d: %s"
+                        .formatted(
+                                source,
+                                groupId,
+                                response.getError().getCode(),
+                                response.getPosition(),
+                                response.getError().getMessage()));
+    }
+
+    private void checkCurrent(HistoryNode node, HistoryNode floor, String source) {
         requireTrue(
-                position >= floorPosition,
+                floor.findDurablePrefix().isPrefixOf(node),
                 "stale read",
-                "%s read position %d of %s, but position %d was committed before it arrived",
+                "%s read position %d of %s, which lacks the position %d that was committed before it arrived",
                 source,
-                position,
+                node.position,
                 groupId,
-                floorPosition);
+                floor.findDurablePrefix().position);
     }
 }

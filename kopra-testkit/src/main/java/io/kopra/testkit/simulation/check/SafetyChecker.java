@@ -1,15 +1,20 @@
 package io.kopra.testkit.simulation.check;
 
+import com.google.common.collect.Maps;
+import io.kopra.api.KeyRanges;
 import io.kopra.api.Shards;
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.KeyRange;
+import io.kopra.api.proto.Query;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.client.CommitOutcome;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupRecord;
-import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.Route;
@@ -21,10 +26,14 @@ import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MembershipHistory;
 import io.kopra.testkit.simulation.cluster.NoticeExpander;
+import io.kopra.testkit.simulation.cluster.PermittedLoss;
 import io.kopra.testkit.simulation.cluster.SimulatedCluster;
 import io.kopra.testkit.simulation.cluster.Violation;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
+import io.kopra.testkit.simulation.workload.Ledger;
 import io.kopra.testkit.simulation.workload.SimulatedClient;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,16 +46,23 @@ import java.util.function.Predicate;
 /** Routes everything that leaves a node to the checks of its group. */
 public final class SafetyChecker implements ClusterObserver, SimulatedClient.OutcomeListener {
     private record GroupChecks(
+            HistoryTree tree,
             ConsensusChecker consensus,
             GroupHistory history,
             ResponseChecker responses,
             DataOrderChecker dataOrder,
+            ResetTokenChecker resetTokens,
             PositionOrderChecker positionOrder) {}
 
     private record PendingCall(
-            Machine machine, Request request, long floorPosition, long floorCount, long floorClientPosition) {}
+            Machine machine, Request request, ResponseChecker.Arrival arrival, long floorClientPosition) {}
+
+    private static final List<Query> LEDGER_QUERIES =
+            Ledger.createRead(Consistency.CURRENT).getQueriesList();
 
     private final List<ShardEpochs> epochsByShard;
+    private final List<ShardResets> resetsByShard;
+    private final MembershipHistory membership;
     private final GrantTracker grantTracker;
     private final NoticeExpander expander;
     private final ActionRegistry registry;
@@ -64,10 +80,12 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
 
     public SafetyChecker(SimulatedCluster cluster, ActionRegistry registry) {
         this.expander = cluster.getNetwork().getExpander();
+        this.membership = cluster.getMembership();
         this.grantTracker = new GrantTracker(cluster.getSettings().timing().maxClockDrift());
         this.epochsByShard = cluster.getMembership().getLatestMap().getShardsList().stream()
                 .map(ShardEpochs::new)
                 .toList();
+        this.resetsByShard = epochsByShard.stream().map(_ -> new ShardResets()).toList();
         this.registry = registry;
     }
 
@@ -75,6 +93,10 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     @Override
     public void onBatchDurable(Machine machine, long sequence, WalBatch records) {
         int memberId = machine.getData().getMemberId();
+        if (sequence == 1 && membership.hasPermittedMapLoss() && durableMaps.remove(memberId) != null) {
+            checksByGroupId.values().forEach(checks -> checks.consensus.resetMember(memberId));
+            termChecker.rollBackTerms(memberId, 0);
+        }
         List<ShardMap> savedMaps = MembershipHistory.listSavedMaps(records);
         savedMaps.forEach(savedMap -> adoptMap(memberId, savedMap, epochs -> epochs.getVotingEpoch(memberId) == 0));
         for (GroupRecord record : RecordCodec.readRecords(records)) {
@@ -94,12 +116,50 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         savedMaps.forEach(savedMap ->
                 durableMaps.computeIfAbsent(memberId, _ -> new TreeMap<>()).put(sequence, savedMap));
         for (int shard : records.getDroppedShardsList()) {
-            checksByGroupId.forEach((groupId, checks) -> {
-                if (Shards.computeShard(groupId, epochsByShard.size()) == shard) {
-                    checks.consensus.saveImage(memberId, sequence);
-                    checks.consensus.dropVoter(memberId);
-                }
-            });
+            for (GroupChecks checks : listChecks(shard)) {
+                checks.consensus.saveImage(memberId, sequence);
+                checks.consensus.dropVoter(memberId);
+            }
+        }
+    }
+
+    @Override
+    public void onLossPermitted(PermittedLoss loss) {
+        epochsByShard.get(loss.shard()).recordPermittedLoss();
+        loss.rolledBackIncarnations().forEach(grantTracker::removeLostGrants);
+        if (loss.cause() == PermittedLoss.Cause.MAJORITY_ROLLBACK
+                || loss.cause() == PermittedLoss.Cause.MEMORY_SNAPSHOT) {
+            // The system shard stores the tokens of all shards.
+            boolean isSystemShard = loss.shard() == ShardRecords.computeSystemShard(membership.getLatestMap());
+            (isSystemShard ? resetsByShard : List.of(resetsByShard.get(loss.shard())))
+                    .forEach(ShardResets::recordUndeclaredLoss);
+        }
+        removeLostRecords();
+        for (GroupChecks checks : listChecks(loss.shard())) {
+            checks.consensus.permitLoss(loss);
+            checks.history.recordPermittedLoss();
+        }
+    }
+
+    @Override
+    public void onResetRequested(int shard) {
+        resetsByShard.get(shard).recordCommand();
+    }
+
+    @Override
+    public void onResetCommitted(int shard) {
+        resetsByShard.get(shard).recordCommit();
+    }
+
+    @Override
+    public void onDisksWiped(int memberId) {
+        epochsByShard.forEach(epochs -> epochs.recordWipedDisk(memberId));
+        removeLostRecords();
+    }
+
+    private void removeLostRecords() {
+        if (membership.hasPermittedMapLoss()) {
+            epochsByShard.forEach(ShardEpochs::removeLostRecords);
         }
     }
 
@@ -109,8 +169,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         // Only this case equals a torn write. After any other loss, the node must fetch its votes from its peers.
         if (machine.hasSyncWatermark() && machine.getData().getObservedSequence() <= lastSequence) {
             for (GroupChecks checks : checksByGroupId.values()) {
-                checks.consensus.revokeUnobservedVotes(memberId, lastSequence);
-                checks.history.truncateEntries(checks.consensus.getChosenPosition());
+                checks.consensus.revokeUnobservedVotes(memberId, lastSequence).forEach(checks.history::revokeNode);
             }
         }
         checksByGroupId.values().forEach(checks -> checks.consensus.rollBackImage(memberId, lastSequence));
@@ -158,22 +217,29 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         }
     }
 
+    /** A delivery is no client call. Its entry is checked when it is chosen. */
     @Override
     public void onCallSubmitted(Machine machine, Call call) {
+        if (call.hasDelivery()) {
+            return;
+        }
         Request request = OffsetChecker.removeOffsets(call.getRequest());
         GroupChecks checks = getChecks(request.getGroupId());
+        checks.dataOrder.recordRequest(request);
         pendingCalls.put(
                 request.getRequestId(),
                 new PendingCall(
                         machine,
                         request,
                         checks.responses.recordRequest(request),
-                        checks.dataOrder.recordRequest(request),
                         checks.positionOrder.getHighestPosition()));
     }
 
     @Override
     public void onCallAnswered(Machine machine, Call call, Response response) {
+        if (call.hasDelivery()) {
+            return;
+        }
         Request request = call.getRequest();
         PendingCall pending = pendingCalls.remove(request.getRequestId());
         if (pending == null || response.getRequestId() != request.getRequestId()) {
@@ -184,10 +250,30 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         GroupChecks checks = getChecks(request.getGroupId());
         if (!OffsetChecker.checkResponse(request, response)) {
             Response logResponse = OffsetChecker.removeOffsets(response);
-            checks.responses.checkResponse(pending.request, pending.floorPosition, logResponse);
-            checks.dataOrder.checkResponse(pending.request, pending.floorCount, logResponse);
+            HistoryNode node = checks.responses.checkResponse(pending.request, pending.arrival, logResponse);
+            if (node != null && node.isDurable && isLedgerRequest(request)) {
+                checks.dataOrder.checkResponse(pending.request, logResponse);
+            }
+            if (node != null && request.hasRead() && !response.hasError()) {
+                checks.resetTokens.checkToken(
+                        response.getResetToken(),
+                        node,
+                        checks.history.findLastReset(node).orElse(checks.tree.getRoot()),
+                        resetsByShard.get(Shards.computeShard(request.getGroupId(), resetsByShard.size())));
+            }
         }
-        checks.positionOrder.checkResponse(request, pending.floorClientPosition, response);
+        if (!checks.consensus.hasPermittedLoss() && !membership.hasPermittedMapLoss()) {
+            checks.positionOrder.checkResponse(request, pending.floorClientPosition, response);
+        }
+    }
+
+    private boolean isLedgerRequest(Request request) {
+        return switch (request.getOperationCase()) {
+            case READ -> Collections.indexOfSubList(request.getRead().getQueriesList(), LEDGER_QUERIES) == 0;
+            case COMMIT ->
+                registry.findAction(ActionRegistry.decodeId(request.getCommit().getTransactionId())) != null;
+            default -> true;
+        };
     }
 
     @Override
@@ -213,37 +299,49 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         getChecks(groupId).consensus.recordAlteredRows(machine.getData().getMemberId());
     }
 
-    /** Returns the last position that a majority has durably accepted in one ballot. */
+    /**
+     * For a script that writes other data than actions. The model takes the rows in {@code range} from the chosen entries,
+     * and accepts dead letters of other procedures. Reads of those rows are still checked.
+     */
+    public void allowUnmodeledWrites(String groupId, KeyRange range) {
+        getChecks(groupId).history.setUnmodeledRange(range);
+    }
+
+    /** Returns whether any injected event has permitted the loss of chosen entries. */
+    public boolean hasPermittedLoss() {
+        return epochsByShard.stream().anyMatch(epochs -> epochs.getLossCount() > 0);
+    }
+
+    /** Called when the cluster has converged. The entries that have survived a permitted loss must not be lost later. */
+    public void recordConvergence() {
+        resetsByShard.forEach(ShardResets::recordConvergence);
+        checksByGroupId.values().forEach(checks -> checks.tree.setDurableEnd(checks.consensus.findChosenEnd()));
+    }
+
+    /** Returns the last position that a majority has durably accepted in one ballot, and that is not lost. */
     public long getChosenPosition(String groupId) {
-        return getChecks(groupId).history.getLastPosition();
+        return findChosenEnd(groupId).position;
     }
 
     public Placement getChosenPlacement(String groupId) {
-        return getChecks(groupId)
-                .history
-                .getVersion(getChosenPosition(groupId))
-                .state()
-                .getPlacement();
+        return findChosenEnd(groupId).state.getPlacement();
     }
 
     /** Returns the last chosen position whose entry changed the placement or deleted or recreated the group, or 0. */
     public long getLastPlacementChangePosition(String groupId) {
-        GroupHistory history = getChecks(groupId).history;
-        long position = getChosenPosition(groupId);
-        for (; position > 0; position--) {
-            GroupState state = history.getVersion(position).state();
-            GroupState previous = history.getVersion(position - 1).state();
-            if (!state.getPlacement().equals(previous.getPlacement())
-                    || state.getIsDeleted() != previous.getIsDeleted()) {
-                break;
-            }
+        HistoryNode node = findChosenEnd(groupId);
+        while (node.parent != null
+                && (node.entry == null
+                        || (node.state.getPlacement().equals(node.parent.state.getPlacement())
+                                && node.state.getIsDeleted() == node.parent.state.getIsDeleted()))) {
+            node = node.parent;
         }
-        return position;
+        return node.position;
     }
 
     /** Returns the position of the commit or message {@code id}, or 0 if it has taken no effect. */
     public long findPosition(String groupId, long id) {
-        return getChecks(groupId).history.findPosition(id);
+        return getChecks(groupId).history.findPosition(id, findChosenEnd(groupId));
     }
 
     public boolean hasPendingCalls() {
@@ -265,30 +363,46 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                 call.request.getGroupId()));
     }
 
+    private HistoryNode findChosenEnd(String groupId) {
+        return getChecks(groupId).consensus.findChosenEnd();
+    }
+
     private Shard getLatestRecord(String groupId) {
-        return epochsByShard
-                .get(Shards.computeShard(groupId, epochsByShard.size()))
-                .getLatestRecord();
+        return getEpochs(groupId).getLatestRecord();
+    }
+
+    private ShardEpochs getEpochs(String groupId) {
+        return epochsByShard.get(Shards.computeShard(groupId, epochsByShard.size()));
+    }
+
+    private Collection<GroupChecks> listChecks(int shard) {
+        return Maps.filterKeys(checksByGroupId, groupId -> Shards.computeShard(groupId, epochsByShard.size()) == shard)
+                .values();
     }
 
     private GroupChecks getChecks(String groupId) {
         return checksByGroupId.computeIfAbsent(groupId, _ -> {
             GroupHistory history = new GroupHistory(groupId, registry, queueChecker);
-            ShardEpochs epochs = epochsByShard.get(Shards.computeShard(groupId, epochsByShard.size()));
+            DataOrderChecker dataOrder =
+                    new DataOrderChecker(groupId, actionId -> queueChecker.countMessages(groupId, actionId) > 1);
+            if (groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX)) {
+                history.setUnmodeledRange(KeyRanges.ALL_KEYS);
+            }
+            HistoryTree tree = new HistoryTree(
+                    end -> dataOrder.truncateNumbers(history.getVersion(end).getCount()));
+            ShardEpochs epochs = getEpochs(groupId);
             CommitRuleChecker commitRule = new CommitRuleChecker(
                     groupId,
                     epochs.getLatestRecord().getMemberIdsCount(),
                     site -> grantTracker.captureGrants(epochs, site));
-            ConsensusChecker consensus = new ConsensusChecker(groupId, epochs, commitRule, entry -> {
-                if (!groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX)) {
-                    history.appendEntry(DecodedEntry.decodeEntry(entry));
-                }
-            });
+            ConsensusChecker consensus = new ConsensusChecker(groupId, epochs, commitRule, tree, history::addNode);
             return new GroupChecks(
+                    tree,
                     consensus,
                     history,
-                    new ResponseChecker(groupId, consensus, history, registry),
-                    new DataOrderChecker(groupId),
+                    new ResponseChecker(groupId, consensus, tree, history, registry),
+                    dataOrder,
+                    new ResetTokenChecker(groupId),
                     new PositionOrderChecker(groupId));
         });
     }

@@ -5,30 +5,74 @@ import static java.util.Objects.requireNonNull;
 import io.kopra.api.proto.Shard;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
-/** The records that one shard has had, and the epoch that each member has durably adopted. */
+/** The records that one shard has had, the one that each member has durably adopted, and its permitted losses. */
 final class ShardEpochs {
     private final NavigableMap<Long, Shard> recordsByEpoch = new TreeMap<>();
-    private final Map<Integer, Long> epochsByMemberId = new HashMap<>();
+    private final Map<Integer, Shard> recordsByMemberId = new HashMap<>();
+    /** For each record, the value of {@link #lossCount} when it was first seen. */
+    private final Map<Shard, Integer> lossCountsByRecord = new HashMap<>();
+
+    private final Set<Integer> wipedMemberIds = new HashSet<>();
     private final Map<Integer, Integer> sitesByMemberId = new HashMap<>();
+    private int lossCount;
 
     ShardEpochs(Shard firstRecord) {
         addRecord(firstRecord);
-        firstRecord.getMemberIdsList().forEach(memberId -> epochsByMemberId.put(memberId, firstRecord.getEpoch()));
+        firstRecord.getMemberIdsList().forEach(memberId -> recordAdoption(memberId, firstRecord.getEpoch()));
     }
 
     void addRecord(Shard record) {
         recordsByEpoch.put(record.getEpoch(), record);
+
         for (int site = 0; site < record.getMemberIdsCount(); site++) {
             sitesByMemberId.put(record.getMemberIds(site), site);
         }
+        lossCountsByRecord.putIfAbsent(record, lossCount);
     }
 
     void recordAdoption(int memberId, long epoch) {
-        epochsByMemberId.put(memberId, epoch);
+        recordsByMemberId.put(memberId, requireNonNull(recordsByEpoch.get(epoch)));
+        wipedMemberIds.remove(memberId);
+    }
+
+    void recordWipedDisk(int memberId) {
+        wipedMemberIds.add(memberId);
+    }
+
+    boolean hasDisk(int memberId) {
+        return !wipedMemberIds.contains(memberId);
+    }
+
+    /** After a permitted loss of maps, forgets the records above every one that a disk still has. */
+    void removeLostRecords() {
+        recordsByMemberId.entrySet().stream()
+                .filter(adoption -> hasDisk(adoption.getKey()))
+                .mapToLong(adoption -> adoption.getValue().getEpoch())
+                .max()
+                .ifPresent(epoch -> recordsByEpoch.tailMap(epoch, false).clear());
+    }
+
+    void recordPermittedLoss() {
+        lossCount++;
+    }
+
+    int getLossCount() {
+        return lossCount;
+    }
+
+    /** Returns the number of losses that had been permitted when the member's adopted epoch started. */
+    int getEpochLossCount(int memberId) {
+        return lossCount == 0 ? 0 : lossCountsByRecord.getOrDefault(getAdoptedRecord(memberId), 0);
+    }
+
+    Shard getAdoptedRecord(int memberId) {
+        return recordsByMemberId.getOrDefault(memberId, Shard.getDefaultInstance());
     }
 
     int getSite(int memberId) {
@@ -41,8 +85,8 @@ final class ShardEpochs {
 
     /** Returns the epoch in which the member votes now, or 0 if it is not a voter in the epoch that it has adopted. */
     long getVotingEpoch(int memberId) {
-        long epoch = epochsByMemberId.getOrDefault(memberId, 0L);
-        return epoch != 0 && isVoter(requireNonNull(recordsByEpoch.get(epoch)), memberId) ? epoch : 0;
+        Shard record = getAdoptedRecord(memberId);
+        return record.getEpoch() != 0 && isVoter(record, memberId) ? record.getEpoch() : 0;
     }
 
     /**
@@ -58,7 +102,7 @@ final class ShardEpochs {
         for (Shard record : recordsByEpoch.values()) {
             for (int site = 0; site < positions.length; site++) {
                 int memberId = record.getMemberIds(site);
-                boolean isVoter = isVoter(record, memberId);
+                boolean isVoter = (record.getJoiningSites() >> site & 1) == 0;
                 long carried = isVoter && voterIds[site] == memberId ? positions[site] : 0;
                 voterIds[site] = memberId;
                 positions[site] =
@@ -71,8 +115,8 @@ final class ShardEpochs {
         return majorityPosition;
     }
 
-    private boolean isVoter(Shard record, int memberId) {
-        int site = sitesByMemberId.getOrDefault(memberId, 0);
-        return record.getMemberIds(site) == memberId && (record.getJoiningSites() >> site & 1) == 0;
+    private static boolean isVoter(Shard record, int memberId) {
+        int site = record.getMemberIdsList().indexOf(memberId);
+        return site >= 0 && (record.getJoiningSites() >> site & 1) == 0;
     }
 }

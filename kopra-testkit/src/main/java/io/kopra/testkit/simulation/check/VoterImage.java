@@ -17,6 +17,10 @@ final class VoterImage {
     LogId highestMark = LogId.getDefaultInstance();
     long commitPosition;
     long lastPosition;
+    long stablePosition;
+    /** The state at {@link #commitPosition}, or an earlier one if a recovery has skipped to a position without an entry. */
+    HistoryNode committedNode;
+
     boolean hasRows = true;
 
     /** A fault has altered the rows, so the voter may drop them although retention counts on it. */
@@ -31,17 +35,19 @@ final class VoterImage {
     /** The entries above the commit position. */
     final NavigableMap<Long, Entry> tail = new TreeMap<>();
 
-    VoterImage(String name) {
+    VoterImage(String name, HistoryNode committedNode) {
         this.name = name;
+        this.committedNode = committedNode;
     }
 
     VoterImage copyImage() {
-        VoterImage copy = new VoterImage(name);
+        VoterImage copy = new VoterImage(name, committedNode);
         copy.promisedBallot = promisedBallot;
         copy.acceptedBallot = acceptedBallot;
         copy.highestMark = highestMark;
         copy.commitPosition = commitPosition;
         copy.lastPosition = lastPosition;
+        copy.stablePosition = stablePosition;
         copy.hasRows = hasRows;
         copy.hasAlteredRows = hasAlteredRows;
         copy.tail.putAll(tail);

@@ -18,6 +18,17 @@ public interface ClusterObserver {
     /** A recovery has found that the batches after {@code lastSequence} are gone, and their sequences will be used again. */
     default void onBatchesLost(Machine machine, long lastSequence) {}
 
+    default void onDisksWiped(int memberId) {}
+
+    /** Called before any node can act on the loss. */
+    default void onLossPermitted(PermittedLoss loss) {}
+
+    /** An operator has submitted a command that may change the reset tokens of the shard's groups. */
+    default void onResetRequested(int shard) {}
+
+    /** Such a command has taken effect, and no read has returned its token yet. */
+    default void onResetCommitted(int shard) {}
+
     default void onCallSubmitted(Machine machine, Call call) {}
 
     default void onCallAnswered(Machine machine, Call call, Response response) {}

@@ -11,6 +11,7 @@ import io.kopra.storage.wal.WalFile;
 import io.kopra.storage.wal.WalSettings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -105,6 +106,15 @@ public record ClusterSettings(
         return new ClusterSettings(drawTopology(random), timing, capacity, readPolicy, wal, latency);
     }
 
+    /** Returns these settings with two nodes in each site, so that half of the shards share no voter with the others. */
+    public ClusterSettings createWithDisjointVoters() {
+        Topology paired = new Topology(
+                Collections.nCopies(topology.getSiteCount(), 2),
+                topology.witnessOnlySites,
+                Math.max(2, topology.shardCount));
+        return new ClusterSettings(paired, timing, capacity, readPolicy, wal, latency);
+    }
+
     private static Topology drawTopology(SeededRandom random) {
         int siteCount = random.drawChance(0.04) ? 1 : random.drawElement(List.of(3, 5));
         int maxNodeCount = random.drawElement(List.of(1, 1, 1, 1, 2, 3));
@@ -116,6 +126,10 @@ public record ClusterSettings(
         for (int i = 0; i < siteCount / 2; i++) {
             witnessOnlySites |= random.drawChance(0.2) ? 1 << random.nextInt(siteCount) : 0;
         }
-        return new Topology(nodeCounts, witnessOnlySites, random.nextInt(maxNodeCount, 7));
+        int shardCount = random.nextInt(maxNodeCount, 7);
+        return new Topology(
+                nodeCounts,
+                witnessOnlySites,
+                random.drawChance(0.15) ? (int) random.drawLogUniform(7, 130) : shardCount);
     }
 }

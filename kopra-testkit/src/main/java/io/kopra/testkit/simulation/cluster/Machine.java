@@ -8,6 +8,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.HeapSyncWatermark;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.StoredMessages;
@@ -103,6 +104,7 @@ public final class Machine {
     /** Submits an operator's change. {@code onFinished} receives null or the error, unless the node is down or stops. */
     public void changeMembership(MembershipChange change, Consumer<@Nullable RequestError> onFinished) {
         runOnNode(node -> {
+            cluster.getLossTracker().recordCommand(this, change);
             try {
                 node.changeMembership(change, onFinished);
             } catch (KopraException refusal) {
@@ -116,6 +118,7 @@ public final class Machine {
         Runnable release = downtime.addHold();
         if (process != null) {
             process.readCounters().forEach((counter, count) -> endedProcessCounters.merge(counter, count, Long::sum));
+            data.recordVerification();
             process.stopTasks();
             process = null;
             hardware.store.discardUnflushedWrites(cluster.getRandom());
@@ -195,6 +198,11 @@ public final class Machine {
     /** Returns the node's status without waking it, or null if it is down. */
     public @Nullable NodeStatus getStatus() {
         return process == null ? null : process.getStatus();
+    }
+
+    /** Returns the node's map, or null if it is down or empty. */
+    public @Nullable ShardMap getShardMap() {
+        return process == null ? null : process.getShardMap();
     }
 
     /** Returns the node's counters, summed over its processes. */

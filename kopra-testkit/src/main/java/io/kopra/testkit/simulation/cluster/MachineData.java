@@ -3,12 +3,14 @@ package io.kopra.testkit.simulation.cluster;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.environment.SyncWatermark;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.WalBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one machine's disks are known to hold, and the faults that destroy it. It tells a true report of data loss from a
@@ -30,6 +32,9 @@ public final class MachineData {
         }
     }
 
+    /** A copy of the disks and of the sync watermark, as in a snapshot of a virtual machine with its memory. */
+    public record Snapshot(Backup disks, long watermarkRunId, long watermarkSequence) {}
+
     private enum Condition {
         INTACT,
         /** A fault may have destroyed synced data; the next recovery shows whether it has. */
@@ -42,6 +47,12 @@ public final class MachineData {
     private final Machine machine;
     private final Backup emptyDisks;
     private NodeRecord nodeRecord = NodeRecord.getDefaultInstance();
+    private ShardMap shardMap = ShardMap.getDefaultInstance();
+    /** The run id that the disk had when it lost batches, until a later run has verified the disk. */
+    private @Nullable Long unverifiedRunId;
+
+    private boolean isRestoredWithMemory;
+    private boolean mayBeEvicted;
     private Condition condition = Condition.INTACT;
     private int lossCount;
     private long observedSequence;
@@ -58,6 +69,28 @@ public final class MachineData {
     /** Returns the member id on the disk, or 0 if it is empty. */
     public int getMemberId() {
         return nodeRecord.getMemberId();
+    }
+
+    int getIncarnation() {
+        return nodeRecord.getIncarnation();
+    }
+
+    /** Returns the map on the disk, which has no shards if the disk is empty. */
+    public ShardMap getShardMap() {
+        return shardMap;
+    }
+
+    /** Returns whether a fault may have destroyed votes that the node has not yet fetched from its peers. */
+    boolean mayLackVotes() {
+        recordVerification();
+        return condition == Condition.TAMPERED || unverifiedRunId != null;
+    }
+
+    /** Must be called before the sync watermark is erased. */
+    void recordVerification() {
+        if (unverifiedRunId != null && unverifiedRunId != getRunId() && machine.hasSyncWatermark()) {
+            unverifiedRunId = null;
+        }
     }
 
     long getRunId() {
@@ -83,12 +116,22 @@ public final class MachineData {
         return new Backup(getMemberId(), lossCount, machine.getHardware());
     }
 
+    public Snapshot createSnapshot() {
+        SyncWatermark watermark = machine.getHardware().watermark;
+        return new Snapshot(createBackup(), watermark.getRunId(), watermark.getSyncedSequence());
+    }
+
+    /** Returns false if {@link #restoreBackup} would wipe the disks instead. */
+    public boolean canRestore(Backup backup) {
+        // A copy from before an earlier loss would bring lost batches back, which the observers cannot follow.
+        return backup.memberId == getMemberId() && backup.lossCount == lossCount && getMemberId() != 0;
+    }
+
     /** Each of these faults stops the process until the returned action runs. */
     public Runnable wipeDisks() {
         Runnable release = machine.killProcess();
-        if (getMemberId() != 0) {
-            cluster.getMembership().recordLoss(getMemberId(), machine.getSite());
-        }
+        int memberId = getMemberId();
+        ShardMap lostMap = shardMap;
         emptyDisks.restoreDisk.run();
         emptyDisks.restoreStore.run();
         nodeRecord = NodeRecord.getDefaultInstance();
@@ -96,19 +139,33 @@ public final class MachineData {
         lossCount = 0;
         observedSequence = 0;
         durableBatches.clear();
+        shardMap = ShardMap.getDefaultInstance();
+        unverifiedRunId = null;
+        if (memberId != 0) {
+            cluster.getMembership().recordLoss(memberId, machine.getSite());
+            cluster.getObserver().onDisksWiped(memberId);
+            cluster.getLossTracker().recordLostVotes(memberId, lostMap, false);
+        }
         return release;
     }
 
     /** With {@code keepsWatermark}, the host does not reboot. */
     public Runnable restoreBackup(Backup backup, boolean keepsWatermark) {
-        // A copy from before an earlier loss would bring lost batches back, which the observers cannot follow.
-        if (backup.memberId != getMemberId() || backup.lossCount != lossCount || getMemberId() == 0) {
+        if (!canRestore(backup)) {
             return wipeDisks();
         }
         return tamperWithDisks(keepsWatermark, () -> {
             backup.restoreDisk.run();
             backup.restoreStore.run();
         });
+    }
+
+    /** The node restarts with a watermark that matches its old disk, so it cannot detect the rollback by itself. */
+    public Runnable restoreSnapshot(Snapshot snapshot) {
+        Runnable release = restoreBackup(snapshot.disks, true);
+        machine.getHardware().watermark.recordSync(snapshot.watermarkRunId, snapshot.watermarkSequence);
+        isRestoredWithMemory = true;
+        return release;
     }
 
     public Runnable flipWalBit(SeededRandom random) {
@@ -124,10 +181,16 @@ public final class MachineData {
         condition = Condition.MAY_REPORT_LOSS;
     }
 
+    /** Lets the node set its intact data aside once a map has given its member up, as after a forced start of a peer. */
+    public void allowEviction() {
+        mayBeEvicted = true;
+    }
+
     private Runnable tamperWithDisks(boolean keepsWatermark, Runnable damage) {
         Runnable release = keepsWatermark ? machine.killProcess() : machine.cutPower();
         damage.run();
         condition = Condition.TAMPERED;
+        isRestoredWithMemory = false;
         cluster.getMembership().recordLoss(getMemberId(), machine.getSite());
         return release;
     }
@@ -136,8 +199,12 @@ public final class MachineData {
         if (sequence > durableBatches.size()) {
             durableBatches.add(records);
             nodeRecord = records.hasNodeRecord() ? records.getNodeRecord() : nodeRecord;
-            MembershipHistory.listSavedMaps(records).forEach(cluster.getMembership()::recordMap);
+            MembershipHistory.listSavedMaps(records).forEach(cluster.getMembership()::recordSavedMap);
             cluster.getObserver().onBatchDurable(machine, sequence, records);
+            for (ShardMap savedMap : MembershipHistory.listSavedMaps(records)) {
+                cluster.getLossTracker().recordAdoptedMap(getMemberId(), shardMap, savedMap);
+                shardMap = savedMap;
+            }
         }
     }
 
@@ -177,12 +244,18 @@ public final class MachineData {
         lossCount++;
         durableBatches.subList(keptCount, durableBatches.size()).clear();
         durableBatches.stream().filter(WalBatch::hasNodeRecord).forEach(batch -> nodeRecord = batch.getNodeRecord());
+        durableBatches.forEach(
+                batch -> MembershipHistory.listSavedMaps(batch).forEach(savedMap -> shardMap = savedMap));
+        unverifiedRunId = getRunId();
         cluster.getObserver().onBatchesLost(machine, keptCount);
+        cluster.getLossTracker().recordLostVotes(getMemberId(), shardMap, isRestoredWithMemory);
     }
 
     /** Sets the data aside and restarts the node, as the server does. */
     void handleDataLoss(String reason) {
-        if (isIntact() && !isRetired()) {
+        boolean isEvicted =
+                mayBeEvicted && ShardRecords.isEvicted(cluster.getMembership().getLatestMap(), getMemberId());
+        if (isIntact() && !isRetired() && !isEvicted) {
             throw new Violation(
                     "false data loss", "%s reports a loss although its disk is intact: %s".formatted(machine, reason));
         }

@@ -11,16 +11,25 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /** Every shard map of a run, and the members whose data a fault has destroyed. */
 public final class MembershipHistory {
     private final NavigableMap<Long, ShardMap> mapsByVersion = new TreeMap<>();
+    /** The maps from before the last permitted loss in the system shard. */
+    private final Set<ShardMap> preLossMaps = new HashSet<>();
+
     private final Map<Integer, Integer> lostMemberSites = new TreeMap<>();
 
-    MembershipHistory(ShardMap initialShardMap) {
-        recordMap(initialShardMap);
+    private final BiConsumer<ShardMap, ShardMap> onLatestMap;
+
+    /** {@code onLatestMap} gets the previous latest map and each new one. */
+    MembershipHistory(ShardMap initialShardMap, BiConsumer<ShardMap, ShardMap> onLatestMap) {
+        this.onLatestMap = onLatestMap;
+        mapsByVersion.put(initialShardMap.getVersion(), initialShardMap);
     }
 
     public static List<ShardMap> listSavedMaps(WalBatch batch) {
@@ -30,9 +39,39 @@ public final class MembershipHistory {
                 .toList();
     }
 
+    void permitMapLoss() {
+        preLossMaps.addAll(mapsByVersion.values());
+    }
+
+    public boolean hasPermittedMapLoss() {
+        return !preLossMaps.isEmpty();
+    }
+
+    boolean mayBeLost(ShardMap shardMap) {
+        return hasPermittedMapLoss() && preLossMaps.contains(shardMap);
+    }
+
+    /** A map from after a permitted loss replaces the earlier maps that have its version or a higher one. */
     void recordMap(ShardMap shardMap) {
+        if (Objects.equals(shardMap, mapsByVersion.get(shardMap.getVersion())) || mayBeLost(shardMap)) {
+            return;
+        }
+        ShardMap previous = getLatestMap();
+        mapsByVersion.tailMap(shardMap.getVersion()).values().removeIf(this::mayBeLost);
         if (!mapsByVersion.computeIfAbsent(shardMap.getVersion(), _ -> shardMap).equals(shardMap)) {
             throw new Violation("one map", "Two different shard maps have version " + shardMap.getVersion());
+        }
+        if (!getLatestMap().equals(previous)) {
+            onLatestMap.accept(previous, getLatestMap());
+        }
+    }
+
+    /** A map from before a loss has survived if a node adopts it. */
+    void recordSavedMap(ShardMap shardMap) {
+        if (mayBeLost(shardMap)) {
+            mapsByVersion.put(shardMap.getVersion(), shardMap);
+        } else {
+            recordMap(shardMap);
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.Network;
@@ -126,6 +127,11 @@ final class NodeProcess implements Workers {
     @Nullable
     NodeStatus getStatus() {
         return node == null ? null : node.getStatus();
+    }
+
+    @Nullable
+    ShardMap getShardMap() {
+        return node == null ? null : node.getShardMap();
     }
 
     Map<String, Long> readCounters() {

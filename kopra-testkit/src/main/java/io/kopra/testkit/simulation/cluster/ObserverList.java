@@ -15,10 +15,6 @@ public final class ObserverList implements ClusterObserver {
         observers.add(observer);
     }
 
-    void removeObserver(ClusterObserver observer) {
-        observers.remove(observer);
-    }
-
     @Override
     public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
         observers.forEach(observer -> observer.onFrameSent(sender, receiver, frame));
@@ -37,6 +33,26 @@ public final class ObserverList implements ClusterObserver {
     @Override
     public void onBatchesLost(Machine machine, long lastSequence) {
         observers.forEach(observer -> observer.onBatchesLost(machine, lastSequence));
+    }
+
+    @Override
+    public void onDisksWiped(int memberId) {
+        observers.forEach(observer -> observer.onDisksWiped(memberId));
+    }
+
+    @Override
+    public void onLossPermitted(PermittedLoss loss) {
+        observers.forEach(observer -> observer.onLossPermitted(loss));
+    }
+
+    @Override
+    public void onResetRequested(int shard) {
+        observers.forEach(observer -> observer.onResetRequested(shard));
+    }
+
+    @Override
+    public void onResetCommitted(int shard) {
+        observers.forEach(observer -> observer.onResetCommitted(shard));
     }
 
     @Override

@@ -32,6 +32,7 @@ public final class SimulatedCluster {
     private final Map<String, Machine> machinesByAddress = new LinkedHashMap<>();
     private final Map<String, Procedure> procedures = new TreeMap<>();
     private final MembershipHistory membership;
+    private final LossTracker lossTracker = new LossTracker(this);
     private final Set<Machine> retiringMachines = new HashSet<>();
     private long jobDelayNanos;
 
@@ -40,7 +41,7 @@ public final class SimulatedCluster {
         this.random = random;
         this.network = new SimulatedNetwork(settings, scheduler, random.splitRandom(), observers);
         this.initialShardMap = settings.topology().createShardMap();
-        this.membership = new MembershipHistory(initialShardMap);
+        this.membership = new MembershipHistory(initialShardMap, lossTracker::recordLatestMap);
         for (Member member : initialShardMap.getMembersList()) {
             machinesByAddress.put(member.getAddress(), new Machine(this, member.getNodeName(), member.getSite()));
         }
@@ -53,10 +54,6 @@ public final class SimulatedCluster {
 
     public void addObserver(ClusterObserver observer) {
         observers.addObserver(observer);
-    }
-
-    public void removeObserver(ClusterObserver observer) {
-        observers.removeObserver(observer);
     }
 
     /** Starts the nodes, which stay empty. */
@@ -156,6 +153,10 @@ public final class SimulatedCluster {
         long delayNanos = jobDelayNanos;
         jobDelayNanos = 0;
         return delayNanos;
+    }
+
+    LossTracker getLossTracker() {
+        return lossTracker;
     }
 
     SeededRandom getRandom() {

@@ -3,6 +3,7 @@ package io.kopra.testkit.simulation.cluster;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.Frame;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ public final class SimulatedNetwork {
     private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
     private final List<LinkRule> rules = new ArrayList<>();
     private final Map<Connection, Long> sendEndNanos = new HashMap<>();
+    private final Map<Connection, Long> resetNanos = new HashMap<>();
     private final NoticeExpander expander = new NoticeExpander();
     private long bytesPerSecond = Long.MAX_VALUE;
 
@@ -48,6 +50,15 @@ public final class SimulatedNetwork {
     public Runnable addRule(LinkRule rule) {
         rules.add(rule);
         return () -> rules.remove(rule);
+    }
+
+    /** Discards the frames in transit between {@code machines}, as when the processes at both ends have stopped. */
+    public void resetConnections(Collection<Machine> machines) {
+        for (Connection connection : lastArrivalNanos.keySet()) {
+            if (machines.contains(connection.sender) && machines.contains(connection.receiver)) {
+                resetNanos.put(connection, scheduler.getNowNanos());
+            }
+        }
     }
 
     /** Limits each lane of each link, so that a frame waits for those before it in its lane. */
@@ -84,9 +95,11 @@ public final class SimulatedNetwork {
         for (int copy = 0; copy < transmission.getCopyCount(); copy++) {
             // A duplicate arrives after the delay; a single frame is the one that waits.
             boolean isLastCopy = copy == transmission.getCopyCount() - 1;
-            scheduler.scheduleAfter(
-                    delayNanos + (isLastCopy ? transmission.getExtraDelayNanos() : 0),
-                    () -> receiver.deliverFrame(frame));
+            scheduler.scheduleAfter(delayNanos + (isLastCopy ? transmission.getExtraDelayNanos() : 0), () -> {
+                if (nowNanos > resetNanos.getOrDefault(connection, -1L)) {
+                    receiver.deliverFrame(frame);
+                }
+            });
         }
     }
 }

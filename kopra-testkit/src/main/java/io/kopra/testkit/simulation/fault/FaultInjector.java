@@ -43,6 +43,22 @@ public final class FaultInjector {
         }
     }
 
+    /** Schedules one or two faults that may lose commits, early enough for operations to follow within {@code durationNanos}. */
+    public void scheduleLosses(long durationNanos) {
+        for (int count = random.drawChance(0.2) ? 2 : 1; count > 0; count--) {
+            // With one node in each site, the rollback of a shard is that of all disks.
+            boolean hasSeveralVoterSets =
+                    !cluster.getSettings().topology().nodeCounts().contains(1);
+            LossKind kind = hasSeveralVoterSets && random.nextBoolean()
+                    ? LossKind.SHARD_ROLLBACK
+                    : random.drawElement(List.of(LossKind.values()));
+            cluster.getScheduler()
+                    .scheduleAfter(
+                            random.nextLong(durationNanos / 3), () -> kind.injectFault(createFault(kind.name())));
+        }
+        new Operator(cluster).pollCluster();
+    }
+
     /** Stops, pauses, isolates or stalls the largest minority of the sites until {@link #endFaults}, and returns it. */
     public List<Integer> failMinority() {
         ClusterSettings.Topology topology = cluster.getSettings().topology();

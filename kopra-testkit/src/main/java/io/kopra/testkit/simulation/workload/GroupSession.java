@@ -148,6 +148,27 @@ final class GroupSession {
         });
     }
 
+    /** The group has reached {@code position} again after a loss, so only {@code historyId} makes these requests stale. */
+    private void useEarlierHistoryId(long position, long historyId) {
+        Action action = workload.drawAction(knownCount, false);
+        switch (random.nextInt(3)) {
+            case 0 ->
+                sendRead(
+                        drawSite(),
+                        drawRead(Consistency.EXACT).setPosition(position).setHistoryId(historyId),
+                        _ -> {});
+            case 1 -> continueWatch(drawSite(), position, historyId);
+            default ->
+                sendCommit(
+                        drawSite(),
+                        createCommit(action.id())
+                                .setProcedureCall(action.encodeProcedureCall())
+                                .setBasePosition(position)
+                                .setHistoryId(historyId),
+                        _ -> {});
+        }
+    }
+
     private void continuePinnedRead(int site, long pinId) {
         workload.scheduleFollowUp(() -> {
             boolean isLast = random.drawChance(0.4);
@@ -221,7 +242,10 @@ final class GroupSession {
         client.executeRequest(site, request.setGroupId(groupId).build(), timeoutNanos, response -> {
             if (!response.hasError()) {
                 knownPosition = Math.max(knownPosition, response.getPosition());
-                historyIds.put(response.getPosition(), response.getHistoryId());
+                Long earlierId = historyIds.put(response.getPosition(), response.getHistoryId());
+                if (earlierId != null && earlierId != response.getHistoryId()) {
+                    useEarlierHistoryId(response.getPosition(), earlierId);
+                }
             }
             onResponse.accept(response);
         });

@@ -28,7 +28,11 @@ class ConsensusCheckerTest {
             Shard.newBuilder().setEpoch(1).addAllMemberIds(List.of(0, 1, 2)).build());
     private boolean hasUsableGrants;
     private final ConsensusChecker checker = new ConsensusChecker(
-            "g", epochs, new CommitRuleChecker("g", 3, _ -> (_, _) -> hasUsableGrants), chosenEntries::add);
+            "g",
+            epochs,
+            new CommitRuleChecker("g", 3, _ -> (_, _) -> hasUsableGrants),
+            new HistoryTree(_ -> {}),
+            node -> chosenEntries.add(node.entry));
 
     @Test
     void choosesOnlyWhatAMajorityAcceptedInOneBallot() {
@@ -158,7 +162,7 @@ class ConsensusCheckerTest {
         acceptInBatch(1, 1, 1);
         loseUnobservedBatches(1, 0);
         acceptInBatch(0, 2, 1);
-        assertThat(checker.getChosenPosition()).isZero();
+        assertThat(checker.findChosenEnd().position).isZero();
         assertViolates("commit without majority", () -> checker.announcePosition(1, "test"));
         accept(2, 3, RIVAL_ENTRY);
     }

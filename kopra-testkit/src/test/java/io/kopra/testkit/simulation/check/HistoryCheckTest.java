@@ -211,33 +211,27 @@ class HistoryCheckTest {
 
     @Test
     void rejectsStaleAndConflictingDataWithoutPositions() {
-        DataOrderChecker dataOrder = new DataOrderChecker(GROUP_ID);
+        DataOrderChecker dataOrder = new DataOrderChecker(GROUP_ID, _ -> false);
         Request first = submitCommit(action, null).getRequest();
         Request rival = submitCommit(registry.createAction(), null).getRequest();
-        long concurrentFloor = dataOrder.recordRequest(rival);
-        dataOrder.checkResponse(
-                first, dataOrder.recordRequest(first), createAcknowledgement(2).build());
+        List.of(first, rival).forEach(dataOrder::recordRequest);
+        dataOrder.checkResponse(first, createAcknowledgement(2).build());
+
         assertViolates(
                 "data order",
-                () -> dataOrder.checkResponse(
-                        rival, concurrentFloor, createAcknowledgement(2).build()));
+                () -> dataOrder.checkResponse(rival, createAcknowledgement(2).build()));
         assertViolates(
                 "data order",
-                () -> dataOrder.checkResponse(first, 0, createAcknowledgement(3).build()));
+                () -> dataOrder.checkResponse(first, createAcknowledgement(3).build()));
         Request later = submitCommit(registry.createAction(), null).getRequest();
-        assertViolates(
-                "data order",
-                () -> dataOrder.checkResponse(
-                        later,
-                        dataOrder.recordRequest(later),
-                        createAcknowledgement(1).build()));
         Request read = submitRead(Consistency.CURRENT).getRequest();
+        List.of(later, read).forEach(dataOrder::recordRequest);
         assertViolates(
                 "data order",
-                () -> dataOrder.checkResponse(
-                        read,
-                        dataOrder.recordRequest(read),
-                        createFirstReadResponse().build()));
+                () -> dataOrder.checkResponse(later, createAcknowledgement(1).build()));
+        assertViolates(
+                "data order",
+                () -> dataOrder.checkResponse(read, createFirstReadResponse().build()));
     }
 
     private static SimulatedCluster createOneSiteCluster() {

@@ -9,27 +9,42 @@ import org.junit.jupiter.api.Test;
 
 class QueueCheckerTest {
     private final QueueChecker checker = new QueueChecker();
+    private final HistoryTree tree = new HistoryTree(_ -> {});
     private final Action firstMessage = createAction(1);
     private final Action secondMessage = createAction(2);
     private final Action thirdMessage = createAction(3);
 
     @Test
-    void restoresMessageOrderOnUndo() {
-        checker.enqueueMessages("g", createAction(4, firstMessage, secondMessage, thirdMessage));
-        List<Runnable> undoActions = List.of(
-                checker.consumeMessage("g", firstMessage),
-                checker.enqueueMessages("g", createAction(5, createAction(6))),
-                checker.discardOwnMessages("g"));
-        undoActions.reversed().forEach(Runnable::run);
-        List.of(firstMessage, secondMessage, thirdMessage).forEach(message -> checker.consumeMessage("g", message));
+    void restoresMessageOrderOnRevocation() {
+        checker.enqueueMessages("g", appendNode(tree), createAction(4, firstMessage, secondMessage, thirdMessage));
+        checker.consumeMessage("g", appendNode(tree), firstMessage);
+        checker.enqueueMessages("g", appendNode(tree), createAction(5, createAction(6)));
+        checker.discardOwnMessages("g", appendNode(tree));
+
+        while (tree.getDurableEnd().position > 1) {
+            checker.revokeNode(tree.removeDurableEnd());
+        }
+
+        List.of(firstMessage, secondMessage, thirdMessage)
+                .forEach(message -> checker.consumeMessage("g", appendNode(tree), message));
         checker.checkDrained();
     }
 
     @Test
     void rejectsRevocationOfAConsumedMessage() {
-        Runnable undoEnqueue = checker.enqueueMessages("sender", createAction(4, firstMessage));
-        checker.consumeMessage("g", firstMessage);
-        assertViolates("queue exactly once", undoEnqueue);
+        HistoryNode senderNode = appendNode(new HistoryTree(_ -> {}));
+        checker.enqueueMessages("sender", senderNode, createAction(4, firstMessage));
+        checker.consumeMessage("g", appendNode(tree), firstMessage);
+
+        assertViolates("queue exactly once", () -> checker.revokeNode(senderNode));
+    }
+
+    private static HistoryNode appendNode(HistoryTree tree) {
+        HistoryNode parent = tree.getDurableEnd();
+        HistoryNode node = new HistoryNode(parent, parent.position + 1, null, parent.state, parent.ballot, 0);
+        tree.addNode(node);
+        tree.setDurableEnd(node);
+        return node;
     }
 
     private static Action createAction(long id, Action... messages) {

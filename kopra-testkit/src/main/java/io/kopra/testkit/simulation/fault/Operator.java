@@ -1,0 +1,90 @@
+package io.kopra.testkit.simulation.fault;
+
+import io.kopra.api.proto.LostMembers;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeState;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.SimulatedCluster;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Runs {@code kopra node recover} whenever a shard has lost a majority, under the preconditions of that command. */
+final class Operator {
+    private static final int POLL_INTERVAL_LEASES = 2;
+
+    private final SimulatedCluster cluster;
+
+    Operator(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Polls until the run ends. */
+    void pollCluster() {
+        cluster.getScheduler()
+                .scheduleAfter(POLL_INTERVAL_LEASES * cluster.getSettings().getLeaseNanos(), this::pollCluster);
+        if (cluster.getMachines().stream()
+                .allMatch(machine -> machine.getStatus() != null
+                        && !machine.getHardware().pause.isSuspended())) {
+            cluster.getMachines().stream()
+                    .map(Machine::getShardMap)
+                    .filter(Objects::nonNull)
+                    .max(Comparator.comparingLong(ShardMap::getVersion))
+                    .ifPresent(this::recoverShards);
+        }
+    }
+
+    private void recoverShards(ShardMap shardMap) {
+        List<Member> survivors =
+                shardMap.getMembersList().stream().filter(this::hasData).toList();
+        List<Member> lostMembers = shardMap.getMembersList().stream()
+                .filter(member -> !survivors.contains(member) && member.getState() != MemberState.INVITED)
+                .toList();
+        List<Integer> lostIds = lostMembers.stream().map(Member::getMemberId).toList();
+        MembershipChange change = MembershipChange.newBuilder()
+                .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(lostIds))
+                .build();
+        if (survivors.isEmpty()
+                || (ShardRecords.listShardsLosingMajority(shardMap, Set.copyOf(lostIds))
+                                .isEmpty()
+                        && !ShardMaps.requiresForcedReconfiguration(shardMap, change))) {
+            return;
+        }
+        Member executor = survivors.stream()
+                .filter(member -> member.getMemberId() == shardMap.getRecoveryMemberId())
+                .findFirst()
+                .orElse(survivors.getFirst());
+        cluster.getObserver()
+                .onNotice("The operator asks %s to recover from the loss of members %s"
+                        .formatted(executor.getNodeName(), lostIds));
+        lostMembers.forEach(member -> cluster.getMachine(member).getData().allowEviction());
+        for (Member member : survivors) {
+            if ((member.equals(executor) && getStatus(member).getShardMapVersion() >= shardMap.getVersion())
+                    || getStatus(member).getState() == NodeState.STARTING) {
+                cluster.getMachine(member)
+                        .changeMembership(
+                                change,
+                                error -> cluster.getObserver()
+                                        .onNotice("%s answers the operator: %s"
+                                                .formatted(
+                                                        member.getNodeName(),
+                                                        error == null ? "committed" : error.getMessage())));
+            }
+        }
+    }
+
+    private boolean hasData(Member member) {
+        return getStatus(member).getMemberId() == member.getMemberId();
+    }
+
+    private NodeStatus getStatus(Member member) {
+        return Objects.requireNonNull(cluster.getMachine(member).getStatus());
+    }
+}

@@ -1,0 +1,444 @@
+package io.kopra.testkit.simulation.check;
+
+import static io.kopra.testkit.simulation.check.ViolationAssertions.assertViolates;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.Counters;
+import io.kopra.api.KeyRanges;
+import io.kopra.api.Shards;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.DeleteGroup;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.WatchRequest;
+import io.kopra.core.proto.Ballot;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Effects;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.Skip;
+import io.kopra.core.proto.WalBatch;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.transaction.RowSpace;
+import io.kopra.testkit.simulation.cluster.ClusterSettings;
+import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.PermittedLoss;
+import io.kopra.testkit.simulation.cluster.PermittedLoss.Cause;
+import io.kopra.testkit.simulation.cluster.SeededRandom;
+import io.kopra.testkit.simulation.cluster.SimulatedCluster;
+import io.kopra.testkit.simulation.workload.Action;
+import io.kopra.testkit.simulation.workload.ActionRegistry;
+import io.kopra.testkit.simulation.workload.Ledger;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Feeds the checker invalid histories of three voters after a permitted loss. Members 1 and 2 are the full replicas. */
+class LostHistoryCheckTest {
+    private static final String GROUP_ID = "g";
+    private static final Set<Integer> ALL_MEMBERS = Set.of(1, 2, 3);
+
+    /** A state of the group. Its history id is the id of {@code action}, and its ledger count is {@code position}. */
+    private record State(
+            int position, Action action, @Nullable State parent) {
+        long getHistoryId() {
+            return position == 0 ? 0 : action.id();
+        }
+    }
+
+    private final ActionRegistry registry = new ActionRegistry(_ -> {});
+    private final SimulatedCluster cluster = createCluster();
+    private final SafetyChecker checker = new SafetyChecker(cluster, registry);
+    private final int shard =
+            Shards.computeShard(GROUP_ID, cluster.getSettings().topology().shardCount());
+    private final State empty = new State(0, registry.createAction(), null);
+    private final State first = extendState(empty);
+    private final State lost = extendState(first);
+    private final State rival = extendState(first);
+    private long lastSequence = 1_000;
+    private long backupSequence;
+    private long lastRequestId;
+    private int round = 1;
+
+    @BeforeEach
+    void commitFirstState() {
+        cluster.addObserver(checker);
+        cluster.startNodes();
+        commitState(first, 1, 2);
+        backupSequence = lastSequence;
+    }
+
+    @Test
+    void acceptsAnotherEntryAtALostPosition() {
+        replaceLostState();
+
+        answerRead(Ledger.createRead(Consistency.CURRENT), rival, 0);
+        assertThat(checker.findPosition(GROUP_ID, rival.action.id())).isEqualTo(2);
+        assertThat(checker.findPosition(GROUP_ID, lost.action.id())).isZero();
+    }
+
+    @Test
+    void rejectsALossThatIsPermittedOnlyInAnotherShard() {
+        commitState(lost, 1, 2);
+        rollBackDisks(1, 2);
+        checker.onLossPermitted(new PermittedLoss(Cause.MAJORITY_ROLLBACK, 1 - shard, List.of(ALL_MEMBERS), Map.of()));
+
+        assertViolates("stale read", () -> answerRead(Ledger.createRead(Consistency.CURRENT), first, 0));
+        assertViolates("agreement", () -> commitState(rival, 1, 2));
+    }
+
+    @Test
+    void rejectsTheLossOfAnEntryThatASurvivorHolds() {
+        commitState(lost, 1, 2);
+        rollBackDisks(1, 3);
+        permitLoss(Cause.MAJORITY_ROLLBACK, ALL_MEMBERS);
+        learnEntry(3, first);
+
+        assertViolates("stale read", () -> answerRead(Ledger.createRead(Consistency.CURRENT), first, 0));
+        assertViolates("lost commit", () -> commitState(rival, 1, 3));
+    }
+
+    @Test
+    void rejectsTheLossOfAnEntryThatWasCommittedAfterThePermittedLoss() {
+        replaceLostState();
+        rollBackDisks(1, 2);
+
+        assertViolates("stale read", () -> answerRead(Ledger.createRead(Consistency.CURRENT), first, 0));
+        assertViolates("lost commit", () -> commitState(extendState(first), 1, 2));
+    }
+
+    @Test
+    void rejectsACurrentReadFromTheMemberThatAForcedStartHasSkipped() {
+        forkHistory(Cause.FORCED_START);
+
+        answerRead(Ledger.createRead(Consistency.SNAPSHOT), lost, 0);
+        assertViolates("stale read", () -> answerRead(Ledger.createRead(Consistency.CURRENT), lost, 0));
+    }
+
+    @Test
+    void rejectsAnEntryThatIsAppliedToTheRowsOfTheLostHistory() {
+        forkHistory(Cause.FORCED_START);
+
+        assertViolates("mixed histories", () -> commitState(extendState(rival), 1, 2));
+    }
+
+    @Test
+    void acceptsEitherSideOfAForkAndNoLossBelowIt() {
+        forkHistory(Cause.MEMORY_SNAPSHOT);
+
+        answerRead(Ledger.createRead(Consistency.CURRENT), lost, 0);
+        answerRead(Ledger.createRead(Consistency.CURRENT), rival, 0);
+        assertViolates("stale read", () -> answerRead(Ledger.createRead(Consistency.CURRENT), empty, 0));
+    }
+
+    @Test
+    void rejectsTwoStatesWithOneHistoryId() {
+        loseSecondState();
+        Entry.Builder entry = createEntry(rival);
+        entry.getStateBuilder().setHistoryId(lost.getHistoryId());
+
+        assertViolates("history id", () -> acceptEntry(2, entry, 1, 2));
+    }
+
+    @Test
+    void rejectsAResponseWhoseHistoryIdNamesOtherRowsOrNoState() {
+        replaceLostState();
+        Request.Builder read = Request.newBuilder().setRead(Ledger.createRead(Consistency.SNAPSHOT));
+
+        assertViolates(
+                "committed prefix",
+                () -> answerRequest(read, createReadResponse(lost).setHistoryId(rival.getHistoryId())));
+        assertViolates(
+                "history id",
+                () -> answerRequest(read, createReadResponse(rival).setHistoryId(-1)));
+    }
+
+    @Test
+    void rejectsAWriteOnALostBase() {
+        replaceLostState();
+        State next = extendState(rival);
+        submitRequest(Request.newBuilder()
+                .setCommit(createCommit(next).setBasePosition(2).setHistoryId(lost.getHistoryId())));
+
+        assertViolates("lost base", () -> acceptEntry(3, createEntry(next), 1, 2));
+    }
+
+    @Test
+    void rejectsAnExactReadOnALostBase() {
+        replaceLostState();
+        ReadRequest.Builder read =
+                Ledger.createRead(Consistency.EXACT).setPosition(2).setHistoryId(lost.getHistoryId());
+
+        assertViolates("lost base", () -> answerRead(read, rival, 0));
+        assertViolates("lost base", () -> answerRead(read, lost, 0));
+    }
+
+    @Test
+    void rejectsAWatchFromALostBase() {
+        replaceLostState();
+        State next = extendState(rival);
+        commitState(next, 1, 2);
+        WatchRequest.Builder watch = WatchRequest.newBuilder().setAfterPosition(2);
+        Response.Builder response = Response.newBuilder().setPosition(3).setHistoryId(next.getHistoryId());
+        response.addChangesBuilder()
+                .setPosition(3)
+                .setHistoryId(next.getHistoryId())
+                .addAllMutations(next.action.computeMutations(3));
+
+        answerRequest(Request.newBuilder().setWatch(watch.setHistoryId(rival.getHistoryId())), response);
+        assertViolates(
+                "lost base",
+                () -> answerRequest(Request.newBuilder().setWatch(watch.setHistoryId(lost.getHistoryId())), response));
+    }
+
+    @Test
+    void requiresOnlyTheMessagesOfTheSurvivingHistoryAndEachOnce() {
+        commitState(createSender(registry.createAction()), 1, 2);
+        rollBackDisks(1, 2);
+        permitLoss(Cause.MAJORITY_ROLLBACK, ALL_MEMBERS);
+        Action message = registry.createAction();
+        State sender = createSender(message);
+        commitState(sender, 1, 2);
+
+        assertViolates("queue exactly once", checker::checkQueuesDrained);
+        State receiver = new State(3, message, sender);
+        acceptEntry(3, createEntry(receiver), 1, 2);
+        checker.checkQueuesDrained();
+        assertViolates("queue exactly once", () -> acceptEntry(4, createEntry(new State(4, message, receiver)), 1, 2));
+    }
+
+    @Test
+    void rejectsARecoveryThatEmptiesAGroupWhoseRowsHaveSurvived() {
+        startRecovery(2);
+
+        assertViolates("lost commit", this::installEmptyRows);
+    }
+
+    @Test
+    void rejectsRecoveredRowsThatAreNoPrefixOfTheLostHistory() {
+        commitState(lost, 1, 2);
+        startRecovery(3);
+        installEmptyRows();
+        Request.Builder read = Request.newBuilder().setRead(Ledger.createRead(Consistency.CURRENT));
+        Response.Builder response = createReadResponse(empty).setPosition(3).setHistoryId(-1);
+
+        answerRequest(read, response);
+        response.getResultsBuilder(1)
+                .addRows(lost.action.computeMutations(2).getLast().getPut());
+        assertViolates("committed prefix", () -> answerRequest(read, response));
+    }
+
+    @Test
+    void rejectsANewResetTokenAfterARollbackThatNoOperatorHasDeclared() {
+        replaceLostState();
+
+        assertViolates("reset token", () -> answerRead(Ledger.createRead(Consistency.CURRENT), rival, 7));
+    }
+
+    @Test
+    void rejectsTheResetTokenOfTheLostHistoryAfterAForcedStart() {
+        checker.onResetRequested(shard);
+        forkHistory(Cause.FORCED_START);
+        answerRead(Ledger.createRead(Consistency.SNAPSHOT), lost, 0);
+
+        answerRead(Ledger.createRead(Consistency.CURRENT), rival, 7);
+        assertViolates("reset token", () -> answerRead(Ledger.createRead(Consistency.CURRENT), rival, 0));
+    }
+
+    @Test
+    void requiresOneNewResetTokenAfterAResetThatLosesNothing() {
+        checker.onResetCommitted(shard);
+        checker.recordConvergence();
+
+        answerRead(Ledger.createRead(Consistency.CURRENT), first, 7);
+        assertViolates("reset token", () -> answerRead(Ledger.createRead(Consistency.CURRENT), first, 0));
+        assertViolates("reset token", () -> answerRead(Ledger.createRead(Consistency.CURRENT), first, 8));
+    }
+
+    @Test
+    void rejectsTheEarlierResetTokenAfterADeletion() {
+        CommitRequest.Builder deletion = createCommit(lost).setDeleteGroup(DeleteGroup.getDefaultInstance());
+        submitRequest(Request.newBuilder().setCommit(deletion));
+        Effects.Builder effects = Effects.newBuilder()
+                .addMutations(RowSpace.USER.createRangeDelete(KeyRanges.ALL_KEYS))
+                .addMutations(RowSpace.TRANSACTION_IDS.createPut(deletion.getTransactionId(), ByteString.EMPTY));
+        acceptEntry(2, createEntry(lost).setEffects(effects.build().toByteString()), 1, 2);
+        Request.Builder read = Request.newBuilder().setRead(Ledger.createRead(Consistency.CURRENT));
+        Response.Builder response = createReadResponse(empty).setPosition(2).setHistoryId(lost.getHistoryId());
+
+        answerRequest(read, response.setResetToken(7));
+        assertViolates("reset token", () -> answerRequest(read, response.clearResetToken()));
+    }
+
+    private static SimulatedCluster createCluster() {
+        SeededRandom random = new SeededRandom(1);
+        ClusterSettings drawn = ClusterSettings.drawSettings(random);
+        return new SimulatedCluster(
+                new ClusterSettings(
+                        new ClusterSettings.Topology(List.of(1, 1, 1), 0, 2),
+                        drawn.timing(),
+                        drawn.capacity(),
+                        drawn.readPolicy(),
+                        drawn.wal(),
+                        drawn.latency()),
+                random);
+    }
+
+    private State extendState(State parent) {
+        return new State(parent.position + 1, registry.createAction(), parent);
+    }
+
+    private State createSender(Action message) {
+        return new State(2, registry.createAction(new Action.Send(List.of(GROUP_ID), message, true)), first);
+    }
+
+    private void loseSecondState() {
+        commitState(lost, 1, 2);
+        rollBackDisks(1, 2);
+        permitLoss(Cause.MAJORITY_ROLLBACK, ALL_MEMBERS);
+    }
+
+    private void replaceLostState() {
+        loseSecondState();
+        commitState(rival, 1, 2);
+    }
+
+    /** Member 2 keeps {@link #lost}, and the others commit {@link #rival}. */
+    private void forkHistory(Cause cause) {
+        commitState(lost, 1, 2);
+        rollBackDisks(1);
+        permitLoss(cause, Set.of(1, 3));
+        learnEntry(3, first);
+        commitState(rival, 1, 3);
+    }
+
+    private void rollBackDisks(int... memberIds) {
+        IntStream.of(memberIds).forEach(memberId -> checker.onBatchesLost(getMachine(memberId), backupSequence));
+        round++;
+    }
+
+    private void permitLoss(Cause cause, Set<Integer> survivorIds) {
+        checker.onLossPermitted(new PermittedLoss(cause, shard, List.of(survivorIds), Map.of()));
+    }
+
+    /** Member 3 adopts the recovery. */
+    private void startRecovery(int survivorId) {
+        permitLoss(Cause.RECOVERY, Set.of(survivorId));
+        ShardMap.Builder shardMap =
+                cluster.getMembership().getLatestMap().toBuilder().setVersion(2);
+        shardMap.getShardsBuilder(shard).setEpoch(2).setIsRecovering(true);
+        WalBatch.Builder batch = WalBatch.newBuilder();
+        batch.addMetadataWritesBuilder()
+                .setKey(StoreKeys.SHARD_MAP)
+                .setValue(shardMap.build().toByteString());
+        checker.onBatchDurable(getMachine(3), ++lastSequence, batch.build());
+    }
+
+    private void installEmptyRows() {
+        syncRecord(3, GroupRecord.newBuilder().setSkip(Skip.newBuilder().setPosition(3)));
+        syncRecord(
+                3,
+                GroupRecord.newBuilder()
+                        .setDropsRows(true)
+                        .setInstalledState(GroupState.newBuilder().setHistoryId(-1)));
+    }
+
+    private void learnEntry(int memberId, State state) {
+        syncRecord(memberId, GroupRecord.newBuilder().addLearnedEntries(createEntry(state)));
+    }
+
+    private void commitState(State state, int... memberIds) {
+        submitRequest(Request.newBuilder().setCommit(createCommit(state)));
+        acceptEntry(state.position, createEntry(state), memberIds);
+        IntStream.of(memberIds)
+                .forEach(memberId ->
+                        syncRecord(memberId, GroupRecord.newBuilder().setCommitPosition(state.position)));
+    }
+
+    private void acceptEntry(long position, Entry.Builder entry, int... memberIds) {
+        GroupRecord.Builder record = GroupRecord.newBuilder();
+        record.getAcceptedBuilder()
+                .setBallot(Ballot.newBuilder().setRound(round))
+                .setFirstPosition(position)
+                .addEntries(entry);
+        IntStream.of(memberIds).forEach(memberId -> syncRecord(memberId, record));
+    }
+
+    private void syncRecord(int memberId, GroupRecord.Builder record) {
+        checker.onBatchDurable(
+                getMachine(memberId),
+                ++lastSequence,
+                WalBatch.newBuilder()
+                        .addFormat1Records(record.setGroupId(GROUP_ID))
+                        .build());
+    }
+
+    private static Entry.Builder createEntry(State state) {
+        Effects.Builder effects = Effects.newBuilder();
+        state.action
+                .computeMutations(state.position)
+                .forEach(mutation -> effects.addMutations(RowSpace.USER.encodeMutation(mutation)));
+        Entry.Builder entry = Entry.newBuilder()
+                .setEffects(effects.build().toByteString())
+                .setPreviousHistoryId(Objects.requireNonNull(state.parent).getHistoryId());
+        entry.getStateBuilder()
+                .setHistoryId(state.getHistoryId())
+                .getPlacementBuilder()
+                .setFullSites(0b011);
+        return entry;
+    }
+
+    private static CommitRequest.Builder createCommit(State state) {
+        return CommitRequest.newBuilder()
+                .setTransactionId(
+                        ActionRegistry.encodeTransactionId(0, state.action.id()).bytes())
+                .setProcedureCall(state.action.encodeProcedureCall());
+    }
+
+    private static Response.Builder createReadResponse(State state) {
+        Response.Builder response =
+                Response.newBuilder().setPosition(state.position).setHistoryId(state.getHistoryId());
+        QueryResult.Builder count = response.addResultsBuilder();
+        QueryResult.Builder lastRows = response.addResultsBuilder();
+        for (State writer = state; writer.parent != null; writer = writer.parent) {
+            count.setValue(Counters.encodeCounter(state.position));
+            lastRows.addRows(
+                    writer.action.computeMutations(writer.position).getLast().getPut());
+        }
+        return response;
+    }
+
+    private void answerRead(ReadRequest.Builder read, State state, long resetToken) {
+        answerRequest(
+                Request.newBuilder().setRead(read), createReadResponse(state).setResetToken(resetToken));
+    }
+
+    private void answerRequest(Request.Builder request, Response.Builder response) {
+        Call call = submitRequest(request);
+        checker.onCallAnswered(
+                getMachine(1), call, response.setRequestId(lastRequestId).build());
+    }
+
+    private Call submitRequest(Request.Builder request) {
+        Call call = Call.newBuilder()
+                .setRequest(request.setGroupId(GROUP_ID).setRequestId(++lastRequestId))
+                .build();
+        checker.onCallSubmitted(getMachine(1), call);
+        return call;
+    }
+
+    private Machine getMachine(int memberId) {
+        return cluster.getMachines().get(memberId - 1);
+    }
+}

@@ -332,7 +332,7 @@ describe("console", () => {
 
   test("says that it is stale once the console has stopped", async () => {
     processes[0].kill("SIGINT");
-    await waitForText("#connection-error", "cannot be updated");
+    await waitForText("#connection-error", "cannot be updated: kopra console is not reachable");
     assert.equal(await page.locator("#health").textContent(), "");
   });
 });

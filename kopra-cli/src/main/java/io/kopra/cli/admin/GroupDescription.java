@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasMajority false if the group may be at a later position, with another placement, or deleted
  * @param isKnownEmpty a majority of working voters has accepted no entry, so nothing was committed
  * @param size null unless it was requested and a full replica answers
- * @param requestsPerSecond at the voter that receives the most
+ * @param requestsPerSecond from the clients of all sites
  * @param conflictsPerSecond commits that are refused as stale
  * @param problems why requests are slow or refused, if they are
  */
@@ -94,7 +94,8 @@ public record GroupDescription(
         if (!hasMajority) {
             problems.add("Only %d of %d voters answer, which is no majority".formatted(statuses.size(), voters.size()));
         }
-        List<Replica> replicas = new ArrayList<>();
+        String leaderSite = hasMajority ? findLeaderSite(statuses) : null;
+List<Replica> replicas = new ArrayList<>();
         for (NodeResult<ReplicaStatus> result : results) {
             String nodeName = result.member().getNodeName();
             List<String> nodeProblems = result.value() == null
@@ -104,15 +105,9 @@ public record GroupDescription(
             replicas.add(describeReplica(
                     shardMap.getSites(result.member().getSite()).getName(),
                     nodeName,
-                    result.value(),
-                    request.getIncludesChecksum()));
+                    result.value(), leaderSite, request.getIncludesChecksum()));
         }
-        // A deposed leader that is cut off still believes that it leads, so prefer the one that has committed most.
-        String leaderSite = statuses.stream()
-                .filter(ReplicaStatus::getIsLeader)
-                .max(Comparator.comparingLong(ReplicaStatus::getCommitPosition))
-                .map(ReplicaStatus::getLeaderSite)
-                .orElse(null);
+        
         return new GroupDescription(
                 request.getGroupId(),
                 shard,
@@ -122,7 +117,7 @@ public record GroupDescription(
                 latest.getHomeSite(),
                 latest.getFullSitesList(),
                 latest.getReaderSitesList(),
-                hasMajority ? leaderSite : null,
+                leaderSite,
                 latest.getIsDeleted(),
                 statuses.stream()
                         .filter(ReplicaStatus::hasSize)
@@ -132,16 +127,18 @@ public record GroupDescription(
                         .orElse(null),
                 latest.getDeadLetterCount(),
                 statuses.stream()
-                        .mapToInt(ReplicaStatus::getRequestsPerSecond)
-                        .max()
-                        .orElse(0),
+                        .mapToInt(ReplicaStatus::getRequestsPerSecond).sum(),
                 statuses.stream().mapToInt(ReplicaStatus::getConflictsPerSecond).sum(),
                 problems,
                 replicas);
     }
 
-    private static Replica describeReplica(
-            String site, String nodeName, @Nullable ReplicaStatus status, boolean includesChecksum) {
+    /** A deposed leader that is cut off still reports {@code is_leader}, so the highest commit position decides. */
+private static @Nullable String findLeaderSite(List<ReplicaStatus> statuses) {
+ return statuses.stream().filter(ReplicaStatus::getIsLeader).max(Comparator.comparingLong(ReplicaStatus::getCommitPosition)).map(ReplicaStatus::getLeaderSite).orElse(null);
+}
+
+private static Replica describeReplica(String site, String nodeName, @Nullable ReplicaStatus status, @Nullable String leaderSite, boolean includesChecksum) {
         if (status == null) {
             return new Replica(site, nodeName, "unreachable", null, null, null, 0, 0, null);
         }
@@ -149,7 +146,7 @@ public record GroupDescription(
         return new Replica(
                 site,
                 nodeName,
-                status.getIsLeader() ? "leader" : followerRole,
+                site.equals(leaderSite) ? "leader" : followerRole,
                 status.getCommitPosition(),
                 status.getLastPosition(),
                 status.getStablePosition(),

@@ -25,7 +25,7 @@ record ConsoleState(
         CatchUp catchUp,
         List<Sample> history) {
 
-    /** The load of a group at the node that receives most of its requests. */
+    /** The load of a group at the nodes that list it, and the node whose clients send the most. */
     record HotGroup(String groupId, String node, int requestsPerSecond) {}
 
     /** The traffic since the previous sample, and the backlogs at {@code timeMs}. Partial totals are lower bounds. */

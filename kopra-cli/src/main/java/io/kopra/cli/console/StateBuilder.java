@@ -1,5 +1,6 @@
 package io.kopra.cli.console;
 
+import java.util.LinkedHashMap;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.cli.admin.CatchUp;
@@ -105,16 +106,14 @@ final class StateBuilder {
                 .orElse(new CatchUp(0, null));
     }
 
-    /** A forwarded request counts at two nodes, so the loads of one group are not added. */
-    private static List<HotGroup> listHottestGroups(List<NodeStatus> statuses) {
-        Set<String> listedGroupIds = new HashSet<>();
-        return statuses.stream()
-                .flatMap(status -> status.getHottestGroupsList().stream()
-                        .map(load ->
-                                new HotGroup(load.getGroupId(), status.getNodeName(), load.getRequestsPerSecond())))
-                .sorted(Comparator.comparingInt(HotGroup::requestsPerSecond).reversed())
-                .filter(group -> listedGroupIds.add(group.groupId()))
-                .limit(MAX_HOTTEST_GROUPS)
-                .toList();
-    }
+/** Each node counts the requests of its own site's clients, so a group's load is the sum. */
+private static List<HotGroup> listHottestGroups(List<NodeStatus> statuses) {
+ Comparator<HotGroup> descendingLoad = Comparator.comparingInt(HotGroup::requestsPerSecond).reversed();
+ Map<String, HotGroup> totals = new LinkedHashMap<>();
+ statuses.stream()
+   .flatMap(status -> status.getHottestGroupsList().stream().map(load -> new HotGroup(load.getGroupId(), status.getNodeName(), load.getRequestsPerSecond())))
+   .sorted(descendingLoad)
+   .forEach(group -> totals.merge(group.groupId(), group, (total, part) -> new HotGroup(total.groupId(), total.node(), total.requestsPerSecond() + part.requestsPerSecond())));
+ return totals.values().stream().sorted(descendingLoad).limit(MAX_HOTTEST_GROUPS).toList();
+}
 }

@@ -56,7 +56,12 @@ export async function fetchGroup(groupId) {
 
 /** @param {string} path */
 async function fetchResponse(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+  const response = await fetch(path, { signal }).catch(() => {
+    throw new Error(signal.aborted
+      ? `kopra console has not answered within ${REQUEST_TIMEOUT_MS / 1_000} s`
+      : `kopra console is not reachable at ${location.host}`);
+  });
   if (!response.ok) {
     throw new Error(await response.text());
   }

@@ -52,7 +52,7 @@ export function renderHottestGroups(groups) {
   const isInUse = listedGroupIds.length > 0 && (hasPointer || container.querySelector(":focus-visible") !== null);
   const groupsById = new Map(groups.map((group) => [group.group_id, group]));
   listedGroupIds = isInUse ? listedGroupIds : [...groupsById.keys()];
-  getElement("hottest-note").textContent = isInUse ? "order paused" : "sampled at the busiest node";
+  getElement("hottest-note").textContent = isInUse ? "order paused" : "sampled";
   /** @param {string} groupId */
   const createGroupCell = (groupId) => {
     const group = groupsById.get(groupId);
@@ -64,7 +64,7 @@ export function renderHottestGroups(groups) {
     ? createElement("p", "note", "No group is busy enough to stand out in the sample.")
     : createTable(listedGroupIds, [
       ["Group", "wrapped", createGroupCell],
-      ["Node", "", (groupId) => groupsById.get(groupId)?.node ?? "–"],
+      ["Busiest node", "", (groupId) => groupsById.get(groupId)?.node ?? "–"],
       ["Requests/s", "number", (groupId) => formatNumber(groupsById.get(groupId)?.requests_per_second)],
     ]));
 }

@@ -140,11 +140,11 @@ class StateBuilderTest {
     }
 
     @Test
-    void listsAForwardedGroupOnce() {
+    void addsTheLoadsOfAGroupAtAllSites() {
         nodes.get(0).addHottestGroupsBuilder().setGroupId("hot").setRequestsPerSecond(20);
         nodes.get(1).addHottestGroupsBuilder().setGroupId("hot").setRequestsPerSecond(50);
 
-        assertThat(addStatuses().hottestGroups()).containsExactly(new HotGroup("hot", "b1", 50));
+        assertThat(addStatuses().hottestGroups()).containsExactly(new HotGroup("hot", "b1", 70));
     }
 
     @Test

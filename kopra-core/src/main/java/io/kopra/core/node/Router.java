@@ -87,7 +87,8 @@ public final class Router {
         if (topology.findVotersIfVoting(call.getShard()) == null) {
             forwarder.forwardToShard(call);
         } else {
-            loadSampler.countRequest(call.getRequest().getGroupId());
+            // Only the client's site counts a request, so that the voters' rates add up to the group's.
+if (call.getOrigin().site() == topology.getSite()) { loadSampler.countRequest(call.getRequest().getGroupId()); }
             if (!replicas.tryWithReplica(
                     call.getRequest().getGroupId(),
                     call.getCall().getSerializedSize(),

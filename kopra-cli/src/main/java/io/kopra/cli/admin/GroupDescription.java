@@ -95,7 +95,7 @@ public record GroupDescription(
             problems.add("Only %d of %d voters answer, which is no majority".formatted(statuses.size(), voters.size()));
         }
         String leaderSite = hasMajority ? findLeaderSite(statuses) : null;
-List<Replica> replicas = new ArrayList<>();
+        List<Replica> replicas = new ArrayList<>();
         for (NodeResult<ReplicaStatus> result : results) {
             String nodeName = result.member().getNodeName();
             List<String> nodeProblems = result.value() == null
@@ -105,9 +105,11 @@ List<Replica> replicas = new ArrayList<>();
             replicas.add(describeReplica(
                     shardMap.getSites(result.member().getSite()).getName(),
                     nodeName,
-                    result.value(), leaderSite, request.getIncludesChecksum()));
+                    result.value(),
+                    leaderSite,
+                    request.getIncludesChecksum()));
         }
-        
+
         return new GroupDescription(
                 request.getGroupId(),
                 shard,
@@ -126,19 +128,27 @@ List<Replica> replicas = new ArrayList<>();
                         .map(size -> new Size(size.getRowCount(), size.getByteCount(), size.getIsLowerBound()))
                         .orElse(null),
                 latest.getDeadLetterCount(),
-                statuses.stream()
-                        .mapToInt(ReplicaStatus::getRequestsPerSecond).sum(),
+                statuses.stream().mapToInt(ReplicaStatus::getRequestsPerSecond).sum(),
                 statuses.stream().mapToInt(ReplicaStatus::getConflictsPerSecond).sum(),
                 problems,
                 replicas);
     }
 
     /** A deposed leader that is cut off still reports {@code is_leader}, so the highest commit position decides. */
-private static @Nullable String findLeaderSite(List<ReplicaStatus> statuses) {
- return statuses.stream().filter(ReplicaStatus::getIsLeader).max(Comparator.comparingLong(ReplicaStatus::getCommitPosition)).map(ReplicaStatus::getLeaderSite).orElse(null);
-}
+    private static @Nullable String findLeaderSite(List<ReplicaStatus> statuses) {
+        return statuses.stream()
+                .filter(ReplicaStatus::getIsLeader)
+                .max(Comparator.comparingLong(ReplicaStatus::getCommitPosition))
+                .map(ReplicaStatus::getLeaderSite)
+                .orElse(null);
+    }
 
-private static Replica describeReplica(String site, String nodeName, @Nullable ReplicaStatus status, @Nullable String leaderSite, boolean includesChecksum) {
+    private static Replica describeReplica(
+            String site,
+            String nodeName,
+            @Nullable ReplicaStatus status,
+            @Nullable String leaderSite,
+            boolean includesChecksum) {
         if (status == null) {
             return new Replica(site, nodeName, "unreachable", null, null, null, 0, 0, null);
         }

@@ -1,6 +1,5 @@
 package io.kopra.cli.console;
 
-import java.util.LinkedHashMap;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.cli.admin.CatchUp;
@@ -12,10 +11,9 @@ import io.kopra.cli.console.Traffic.StatusPair;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -106,14 +104,24 @@ final class StateBuilder {
                 .orElse(new CatchUp(0, null));
     }
 
-/** Each node counts the requests of its own site's clients, so a group's load is the sum. */
-private static List<HotGroup> listHottestGroups(List<NodeStatus> statuses) {
- Comparator<HotGroup> descendingLoad = Comparator.comparingInt(HotGroup::requestsPerSecond).reversed();
- Map<String, HotGroup> totals = new LinkedHashMap<>();
- statuses.stream()
-   .flatMap(status -> status.getHottestGroupsList().stream().map(load -> new HotGroup(load.getGroupId(), status.getNodeName(), load.getRequestsPerSecond())))
-   .sorted(descendingLoad)
-   .forEach(group -> totals.merge(group.groupId(), group, (total, part) -> new HotGroup(total.groupId(), total.node(), total.requestsPerSecond() + part.requestsPerSecond())));
- return totals.values().stream().sorted(descendingLoad).limit(MAX_HOTTEST_GROUPS).toList();
-}
+    /** Each node counts the requests of its own site's clients, so a group's load is the sum. */
+    private static List<HotGroup> listHottestGroups(List<NodeStatus> statuses) {
+        Comparator<HotGroup> descendingLoad =
+                Comparator.comparingInt(HotGroup::requestsPerSecond).reversed();
+        Map<String, HotGroup> totals = new LinkedHashMap<>();
+        statuses.stream()
+                .flatMap(status -> status.getHottestGroupsList().stream()
+                        .map(load ->
+                                new HotGroup(load.getGroupId(), status.getNodeName(), load.getRequestsPerSecond())))
+                .sorted(descendingLoad)
+                .forEach(group -> totals.merge(
+                        group.groupId(),
+                        group,
+                        (total, part) -> new HotGroup(
+                                total.groupId(), total.node(), total.requestsPerSecond() + part.requestsPerSecond())));
+        return totals.values().stream()
+                .sorted(descendingLoad)
+                .limit(MAX_HOTTEST_GROUPS)
+                .toList();
+    }
 }

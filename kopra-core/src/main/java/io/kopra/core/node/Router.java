@@ -88,7 +88,9 @@ public final class Router {
             forwarder.forwardToShard(call);
         } else {
             // Only the client's site counts a request, so that the voters' rates add up to the group's.
-if (call.getOrigin().site() == topology.getSite()) { loadSampler.countRequest(call.getRequest().getGroupId()); }
+            if (call.getOrigin().site() == topology.getSite()) {
+                loadSampler.countRequest(call.getRequest().getGroupId());
+            }
             if (!replicas.tryWithReplica(
                     call.getRequest().getGroupId(),
                     call.getCall().getSerializedSize(),

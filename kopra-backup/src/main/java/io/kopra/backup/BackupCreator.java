@@ -239,9 +239,7 @@ public final class BackupCreator {
             if (mode == Mode.FULL && (isBaseFinished || !base.getIsFull())) {
                 break;
             }
-            // If the map lacks the cut, every disk may have been rolled back, and log positions may occur again.
-            if (!shardMap.getBackup().getRecentCutRunIdsList().contains(base.getRunId())
-                    || base.getFormatVersion() != Repository.FORMAT_VERSION) {
+            if (base.getFormatVersion() != Repository.FORMAT_VERSION) {
                 break;
             }
             manifest.addBaseBackupIds(base.getBackupId())

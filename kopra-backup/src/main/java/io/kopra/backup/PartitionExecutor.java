@@ -1,6 +1,7 @@
 package io.kopra.backup;
 
 import com.google.common.collect.Maps;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.BackupTaskResult;
@@ -81,34 +82,31 @@ public record PartitionExecutor(ClusterControl control, TaskRunner runner) {
 
     private PartitionIndex copyPartition(Repository repository, PartitionTask work, Partition partition) {
         if (work.getManifest().getFormatVersion() != Repository.FORMAT_VERSION) {
-            // That command would finish the backup with a manifest that does not name its indexes.
             throw new BackupException(
                     "INVALID_REQUEST",
                     "The command writes backup format version %d, but the node writes %d; use the command of the node's release"
                             .formatted(work.getManifest().getFormatVersion(), Repository.FORMAT_VERSION));
         }
         List<ListedGroup> groups = new PartitionLister(control).listGroups(partition, LISTING);
-        ShardMap shardMap = control.getShardMap();
-        PartitionIndex baseIndex = readBaseIndex(repository, work, shardMap);
+        PartitionIndex baseIndex = readBaseIndex(repository, work);
         Map<String, GroupEntry> baseEntries = Maps.uniqueIndex(baseIndex.getGroupsList(), GroupEntry::getGroupId);
         List<GroupEntry> candidates = new ArrayList<>();
         for (ListedGroup group : groups) {
             GroupEntry base = baseEntries.get(group.getGroupId());
-            if (base != null && (base.getLogPosition() == group.getLastPosition() || base.hasChunkList())) {
+            if (base != null && (isUnchanged(base, group) || base.hasChunkList())) {
                 candidates.add(base);
             }
         }
         ReusedPacks reusedPacks = ReusedPacks.checkPacks(runner, work, baseIndex, candidates);
         PartitionIndex.Builder index = PartitionIndex.newBuilder()
                 .setPartition(partition.index())
-                .setRecoveryCount(sumRecoveryCounts(shardMap, partition))
                 .addAllPacks(reusedPacks.recordsById().values());
         List<TaskRunner.Assignment<GroupEntry>> changedGroups = new ArrayList<>();
         for (ListedGroup group : groups) {
             GroupEntry base = baseEntries.get(group.getGroupId());
             if (base == null || !reusedPacks.isReusable(base)) {
                 changedGroups.add(assignGroup(group, GroupEntry.newBuilder()));
-            } else if (base.getLogPosition() == group.getLastPosition()) {
+            } else if (isUnchanged(base, group)) {
                 index.addGroups(base);
             } else if (base.hasChunkList()) {
                 changedGroups.add(assignGroup(group, GroupEntry.newBuilder().setChunkList(base.getChunkList())));
@@ -119,21 +117,19 @@ public record PartitionExecutor(ClusterControl control, TaskRunner runner) {
         return copyGroups(repository, work.getManifest(), index, changedGroups);
     }
 
-    /** Returns an empty index if there is no intact base, or if log positions were reused since. */
-    private static PartitionIndex readBaseIndex(Repository repository, PartitionTask work, ShardMap shardMap) {
+    /** An equal position is not enough, because positions repeat after a loss of commits. */
+    private static boolean isUnchanged(GroupEntry base, ListedGroup group) {
+        return base.getLogPosition() == group.getLastPosition()
+                && base.getHistoryId() == group.getHistoryId()
+                && base.getHistoryId() != HistoryIds.NONE;
+    }
+
+    /** Returns an empty index if there is no intact base. */
+    private static PartitionIndex readBaseIndex(Repository repository, PartitionTask work) {
         BaseIndex base = work.getBase();
         IndexName name = new IndexName(base.getBackupId(), base.getPartition(), base.getIndexId());
         PartitionIndex index = work.hasBase() ? BackupException.findReadable(() -> repository.findIndex(name)) : null;
-        Partition enclosing = new Partition(base.getPartition(), base.getFirstShard(), base.getEndShard());
-        return index != null && index.getRecoveryCount() == sumRecoveryCounts(shardMap, enclosing)
-                ? index
-                : PartitionIndex.getDefaultInstance();
-    }
-
-    private static long sumRecoveryCounts(ShardMap shardMap, Partition partition) {
-        return shardMap.getShardsList().subList(partition.firstShard(), partition.endShard()).stream()
-                .mapToLong(shard -> shard.getRecoveryCount() + shard.getGeneration())
-                .sum();
+        return index == null ? PartitionIndex.getDefaultInstance() : index;
     }
 
     /** Copies {@code groups}, adds them to {@code index}, and returns the stored index. */

@@ -1,6 +1,7 @@
 package io.kopra.backup.task;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.KopraException;
 import io.kopra.api.RequestValidator;
 import io.kopra.api.Shards;
@@ -140,12 +141,16 @@ public final class TaskExecutor {
             if (head.getFullSites() == 0) {
                 return BackupTaskResult.getDefaultInstance();
             }
+            // The response has the current history id, which is not that of the cut if an entry has followed it.
+            GroupEntry identified = listed.toBuilder()
+                    .setHistoryId(head.hasCutPosition() ? HistoryIds.NONE : headResponse.getHistoryId())
+                    .build();
             Callable<BackupTaskResult> copyGroup = () -> copyBudget.callWithReservation(0, reservation -> {
                 GroupEntry entry = new ReplicaCopier(host, client, cutEpoch, repository, packs, reservation)
-                        .copyGroup(listed, headResponse.getPosition());
+                        .copyGroup(identified, headResponse.getPosition());
                 if (entry == null) {
                     entry = new GroupCopier(client, cutEpoch, packs, reservation)
-                            .copyGroup(listed, head.getUsesQueues());
+                            .copyGroup(identified, head.getUsesQueues());
                 }
                 return BackupTaskResult.newBuilder()
                         .addAllGroups(Stream.ofNullable(entry).toList())

@@ -406,20 +406,24 @@ class BackupRepositoryTest {
 
     /** After a rollback of every disk, the cluster has its id and reaches the same log positions with other rows. */
     @Test
-    void rolledBackClusterSharesNoChunkWithALaterBackup() throws IOException {
+    void groupWithAnEqualPositionOfAnotherHistoryIsCopiedAgain() throws IOException {
         cluster.runBackupCommand(0, "create", repository);
 
-        try (TestCluster rolledBack = new TestCluster(Files.createDirectory(directory.resolve("old")), "original")) {
+        try (TestCluster rolledBack = new TestCluster(Files.createDirectory(directory.resolve("old")), "original");
+                Repository source = openRepository()) {
+            Backup lost = source.openBackup(null);
             rolledBack
                     .getClient()
                     .runTransaction("account1", TIMEOUT, transaction -> transaction.putLong(COUNT_KEY, 5))
                     .requireCommitted();
-            // Raises the map's version above the epoch of the repository's backup.
-            rolledBack.runBackupCommand(
-                    0, "create", directory.resolve("other.backup").toString());
             rolledBack.runBackupCommand(0, "create", repository);
             rolledBack.runBackupCommand(0, "restore", repository, "--group=account1");
 
+            Backup later = source.openBackup(null);
+            assertThat(later.getManifest().getBaseBackupIdsList())
+                    .containsExactly(lost.getManifest().getBackupId());
+            assertThat(requireNonNull(later.findGroup("account1")).getLogPosition())
+                    .isEqualTo(requireNonNull(lost.findGroup("account1")).getLogPosition());
             assertThat(readCount(rolledBack.getClient(), "account1")).isEqualTo(5);
         }
     }
@@ -489,9 +493,12 @@ class BackupRepositoryTest {
 
     @Test
     void secondCommandDoesNotJoinARunningBackup() throws IOException {
-        createBackup(() -> assertThat(
-                        cluster.runBackupCommand(1, "create", repository).toString())
-                .contains("Another backup is running"));
+        createBackup(() -> {
+            for (String target : List.of(repository, directory.resolve("other").toString())) {
+                assertThat(cluster.runBackupCommand(1, "create", target).toString())
+                        .contains("Another backup is running", "kopra backup cancel");
+            }
+        });
 
         cluster.runOffline(0, "verify", repository);
     }

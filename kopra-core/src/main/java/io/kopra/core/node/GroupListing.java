@@ -11,6 +11,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
 import io.kopra.core.membership.copy.HeaderCheckpoints;
+import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupState;
@@ -105,6 +106,7 @@ record GroupListing(NodeRuntime runtime, Topology topology, ReplicaCache replica
                         .setGroupId(StoreKeys.parseGroupId(key))
                         .setLastPosition(header.getLastPosition())
                         .setCommitPosition(header.getCommitPosition())
+                        .setHistoryId(HistoryChain.getHistoryId(header.getCommitPosition(), state))
                         .setHomeSite(state.getPlacement().getHomeSite());
             }
             return true;

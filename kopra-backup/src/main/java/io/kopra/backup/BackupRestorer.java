@@ -83,7 +83,7 @@ public record BackupRestorer(
         if (!isCut && !isOtherCluster()) {
             // The backup's queues are of no single moment, and the cluster still has its own.
             BackupVerifier.verifyBackup(backup, runner, progressPrinter);
-            repeatUntilNoJump(() -> restorePartitions(createSettings(runId, "").build(), _ -> List.of()));
+            repeatUntilNoLoss(() -> restorePartitions(createSettings(runId, "").build(), _ -> List.of()));
             return new ClusterResult(backup.getManifest().getGroupCount(), false, 0, 0);
         }
         BackupState previous = control.fetchCurrentMap().getBackup();
@@ -116,7 +116,7 @@ public record BackupRestorer(
         }
         RestoreGroups sharedSettings = settings.build();
         AtomicLong deletedCount = new AtomicLong();
-        repeatUntilNoJump(() -> {
+        repeatUntilNoLoss(() -> {
             restorePartitions(sharedSettings, messages::getReceiverMarks);
             if (policy != OtherGroups.KEEP) {
                 deletedCount.accumulateAndGet(resetOtherGroups(sharedSettings, messages, policy), Math::max);
@@ -130,23 +130,23 @@ public record BackupRestorer(
                 deletedCount.get());
     }
 
-    /** A shard whose positions jump during {@code restorePass} may have lost its commits. A repeat skips the complete groups. */
-    private void repeatUntilNoJump(Runnable restorePass) {
-        List<Long> jumpOffsets = fetchJumpOffsets();
+    /** A shard whose generation changes during {@code restorePass} may have lost its commits. A repeat skips the complete groups. */
+    private void repeatUntilNoLoss(Runnable restorePass) {
+        List<Long> generations = fetchShardGenerations();
         while (true) {
             restorePass.run();
-            List<Long> laterOffsets = fetchJumpOffsets();
-            if (laterOffsets.equals(jumpOffsets)) {
+            List<Long> laterGenerations = fetchShardGenerations();
+            if (laterGenerations.equals(generations)) {
                 return;
             }
-            jumpOffsets = laterOffsets;
-            progressPrinter.accept("Positions have jumped, so each group is checked again");
+            generations = laterGenerations;
+            progressPrinter.accept("A shard may have lost commits, so each group is checked again");
         }
     }
 
-    private List<Long> fetchJumpOffsets() {
+    private List<Long> fetchShardGenerations() {
         return control.fetchCurrentMap().getShardsList().stream()
-                .map(Shard::getJumpOffset)
+                .map(Shard::getGeneration)
                 .toList();
     }
 

@@ -170,6 +170,24 @@ public final class MembershipAdmin {
         return admin.callMethod(address, AdminGrpc.getChangeMembershipMethod(), change.build(), timeout);
     }
 
+    /** Returns once every running member has the new reset tokens. */
+    public View declareRollback() throws InterruptedException {
+        long version = submitChange(fetchView(), MembershipChange.newBuilder().setDeclareRollback(true)).getVersion();
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            View view = fetchView();
+            Member lagging = ShardRecords.findMember(view.shardMap(), member -> view.isRunning(member) && view.getStatus(member).getShardMapVersion() < version);
+            if (lagging == null) {
+                return view;
+            }
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                throw new KopraException(ErrorCode.UNAVAILABLE,
+                        "The rollback is recorded in shard map version %d, but node %s has not received that yet".formatted(version, lagging.getNodeName()));
+            }
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
     /** Tells the starting {@code members} to stop waiting for silent peers, and returns once they serve. */
     public View forceStart(List<Member> members) throws InterruptedException {
         MembershipChange.Builder change = MembershipChange.newBuilder().setForceStart(true);

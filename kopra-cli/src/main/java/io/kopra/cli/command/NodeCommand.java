@@ -45,7 +45,7 @@ import picocli.CommandLine.Parameters;
             NodeCommand.Decommission.class,
             NodeCommand.Replace.class,
             EraseCommand.class,
-            NodeCommand.ForceStart.class,
+            NodeCommand.DeclareRollback.class, NodeCommand.ForceStart.class,
             NodeCommand.Recover.class
         })
 public final class NodeCommand {
@@ -234,6 +234,19 @@ public final class NodeCommand {
                             .setNodeName(nodeName)
                             .setNewNodeName(admin.fetchNewNodeName(view, address))
                             .setNewAddress(address));
+        }
+    }
+
+    @Command(name = "declare-rollback", description = "After restoring disks from copies, change every group's reset token.")
+    static final class DeclareRollback implements KopraCommand {
+        @Mixin
+        ConnectionOptions connection = new ConnectionOptions();
+
+        @Override
+        public CommandResult runCommand(Terminal terminal) throws Exception {
+            try (AdminClient client = connection.openAdminClient()) {
+                return describeNodes(new MembershipAdmin(client, connection.getTimeout()).declareRollback());
+            }
         }
     }
 

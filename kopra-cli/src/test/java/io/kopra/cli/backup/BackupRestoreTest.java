@@ -340,9 +340,9 @@ class BackupRestoreTest {
         }
     }
 
-    /** Tasks that succeed without running, and then a jump, are what a rollback of a majority looks like to the command. */
+    /** Tasks that succeed without running, and then a new generation, are what a rollback of a majority looks like to the command. */
     @Test
-    void repeatsThePassDuringWhichPositionsHaveJumped() throws Exception {
+    void repeatsThePassDuringWhichAGenerationHasChanged() throws Exception {
         commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 1));
         List<Row> expectedRows = readRows("mailbox");
         cluster.runBackupCommand(0, "create", file);
@@ -364,11 +364,9 @@ class BackupRestoreTest {
                             || hasLostTask.getAndSet(true)) {
                         return localRunner.runTasks(assignments, createTask);
                     }
-                    MembershipChange jump = MembershipChange.newBuilder()
-                            .setMinPosition(position)
-                            .build();
+                    MembershipChange rollback = MembershipChange.newBuilder().setDeclareRollback(true).build();
                     Futures.getUnchecked(admin.callMethod(
-                            shardMap.getMembers(0).getAddress(), AdminGrpc.getChangeMembershipMethod(), jump, TIMEOUT));
+                            shardMap.getMembers(0).getAddress(), AdminGrpc.getChangeMembershipMethod(), rollback, TIMEOUT));
                     return List.of();
                 }
 

@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import java.util.stream.IntStream;
 import com.google.errorprone.annotations.FormatMethod;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
@@ -51,7 +52,8 @@ final class OperatorChanges {
                 changes.declareLost(
                         Set.copyOf(change.getDeclareLost().getMemberIdsList()), executorId, wallMillis, token);
             case MIN_POSITION -> changes.editor.raisePositionOffset(change.getMinPosition());
-            case FORCE_START -> {}
+            case DECLARE_ROLLBACK -> IntStream.range(0, shardMap.getShardsCount()).forEach(index -> changes.editor.startGeneration(index, token, true));
+case FORCE_START -> {}
             case BACKUP -> {
                 return BackupChanges.applyChange(shardMap, change.getBackup());
             }

@@ -14,7 +14,7 @@ The branch that grew longer replaced the other. If that was the restored one, a 
 | A jump of the system shard is **provisional**, and records the last confirmed version | That jump marks exactly the starts after which maps may be lost |
 | Its version is the time in milliseconds, [plus a margin](later_added_node_restores_lost_forced_map.md) | No version has two maps, and it is above the lost branch |
 | While the map is provisional, only jumps and epochs change it | Their members ask again if they are undone, so the branch can be discarded |
-| A node with a later confirmed map does not adopt a provisional one. It keeps its own, under a version above both and with new epochs, and that spreads like any map (`ProvisionalMaps.selectMap`) | The intact nodes rely on the lost branch |
+| A node with a later confirmed map does not adopt a provisional one. It keeps its own, under a version above both and with new epochs, and that spreads like any map (`ProvisionalMaps.supersedeMap`) | The intact nodes rely on the lost branch |
 | The controller confirms the map once no shard has a silent majority | A move or a restore needs a majority of the shard to have its map. So a map that only the silent members have has moved no data |
 
 `force-start` and `recover` confirm the map, and their versions also come from the time, [plus a margin](lost_forced_map_replaces_confirmed_map.md). A [fallback](../map-fallback.md) confirms it too, because it changes a voter.
@@ -34,8 +34,7 @@ All of this was settled by reasoning, and only the last design was built.
 get `UNAVAILABLE`. Versions and epochs then have 13 digits, and 6 bytes on the wire.
 
 **Not covered.**
-- If the controller's clock is behind the time of a jump on the lost branch, a minority that has that branch can still replace a confirmed map.
-- `force-start` while another shard's majority is down confirms the map without those nodes.
+- A wrong clock or a `force-start` can confirm two branches. [Map branches](../map-branches.md) handle that.
 - A change that a node outside the system shard commits between the voters' start and their jump, which they request at once, can still repeat a version.
 
 **Tests.** `MapForkScenarioTest` runs with the simulator's check that no version has two maps; it needed an exemption before. `LostMapScenarioTest` loses two node replacements with three sites. `ProvisionalMapsTest` covers the order.

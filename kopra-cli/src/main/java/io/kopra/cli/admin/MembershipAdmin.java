@@ -1,5 +1,8 @@
 package io.kopra.cli.admin;
 
+import java.util.HashSet;
+import java.util.Set;
+import io.kopra.core.model.MapConflicts;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.ErrorCode;
@@ -44,6 +47,16 @@ public final class MembershipAdmin {
             return isRunning(member) && getStatus(member).getWaitingReason().isEmpty();
         }
 
+        /** Throws if a node reports a conflict, since {@code shardMap} may then be from a branch that is to be discarded. */
+        public View requireOneBranch() {
+            for (NodeStatus status : statuses.values()) {
+                if (status.getConflictingMapAddressesCount() > 0) {
+                    throw new CommandException("INVALID_REQUEST", "Node %s %s".formatted(status.getNodeName(), describeMapConflict(status)));
+                }
+            }
+            return this;
+        }
+
         public NodeStatus getStatus(Member member) {
             return statuses.getOrDefault(member.getMemberId(), NodeStatus.getDefaultInstance());
         }
@@ -86,6 +99,60 @@ public final class MembershipAdmin {
                     .forEach(result -> statuses.compute(result.member().getMemberId(), (_, _) -> result.value()));
         }
         return new View(shardMap, statuses);
+    }
+
+    public ShardMap fetchShardMap(String address) throws InterruptedException {
+        return awaitCall(admin.fetchShardMap(address, timeout));
+    }
+
+    static String describeMapConflict(NodeStatus status) {
+        return ("has a shard map that conflicts with that of the nodes at %s, and both sides keep their data."
+                + " Run `kopra node select-map` with %s to keep this map, or with one of those addresses to keep theirs")
+                .formatted(status.getConflictingMapAddressesList(), status.getAddress());
+    }
+
+    /** Searches the members of {@code selected}, the nodes that they report, and the members of each conflicting map. */
+    public List<String> listConflictingAddresses(ShardMap selected) throws InterruptedException {
+        Set<String> visitedAddresses = new HashSet<>();
+        List<String> conflictingAddresses = new ArrayList<>();
+        List<String> nextAddresses = new ArrayList<>(selected.getMembersList().stream().map(Member::getAddress).toList());
+        while (!nextAddresses.isEmpty()) {
+            List<Member> nodes = nextAddresses.stream()
+                    .filter(visitedAddresses::add)
+                    .map(address -> Member.newBuilder().setAddress(address).build())
+                    .toList();
+            nextAddresses.clear();
+            for (NodeResult<NodeStatus> result : admin.callMembers(nodes, address -> admin.getStatus(address, NODE_TIMEOUT))) {
+                NodeStatus status = result.value();
+                if (status == null || !status.getClusterId().equals(selected.getClusterId())) {
+                    continue;
+                }
+                nextAddresses.addAll(status.getConflictingMapAddressesList());
+                ShardMap shardMap = fetchShardMap(result.member().getAddress());
+                if (MapConflicts.haveConflict(selected, shardMap)) {
+                    conflictingAddresses.add(result.member().getAddress());
+                    shardMap.getMembersList().forEach(member -> nextAddresses.add(member.getAddress()));
+                }
+            }
+        }
+        return conflictingAddresses;
+    }
+
+    /** Makes the nodes at {@code addresses} leave their branch for {@code selected}. */
+    public void selectMap(ShardMap selected, List<String> addresses) throws InterruptedException {
+        MembershipChange.Builder change = MembershipChange.newBuilder().setSelectMap(selected);
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        for (List<String> remaining = addresses; !remaining.isEmpty(); remaining = listConflictingAddresses(selected)) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                throw new KopraException(ErrorCode.OUTCOME_UNKNOWN,
+                        "The nodes at %s still have a conflicting shard map; repeating the command is safe".formatted(remaining));
+            }
+            // A node that sets its data aside restarts, and may not answer.
+            var _ = admin.callMembers(
+                    remaining.stream().map(address -> Member.newBuilder().setAddress(address).build()).toList(),
+                    address -> callNode(address, change));
+            Thread.sleep(RETRY_DELAY);
+        }
     }
 
     /** Returns the name of the node at {@code address}, which must be empty or already a member of this cluster. */
@@ -172,7 +239,7 @@ public final class MembershipAdmin {
 
     /** Returns once every running member has the new reset tokens. */
     public View declareRollback() throws InterruptedException {
-        long version = submitChange(fetchView(), MembershipChange.newBuilder().setDeclareRollback(true)).getVersion();
+        long version = submitChange(fetchView().requireOneBranch(), MembershipChange.newBuilder().setDeclareRollback(true)).getVersion();
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
             View view = fetchView();

@@ -45,8 +45,7 @@ import picocli.CommandLine.Parameters;
             NodeCommand.Decommission.class,
             NodeCommand.Replace.class,
             EraseCommand.class,
-            NodeCommand.DeclareRollback.class, NodeCommand.ForceStart.class,
-            NodeCommand.Recover.class
+NodeCommand.ForceStart.class, NodeCommand.Recover.class, NodeCommand.DeclareRollback.class, SelectMapCommand.class
         })
 public final class NodeCommand {
     private record NodeRow(
@@ -161,7 +160,7 @@ public final class NodeCommand {
         public CommandResult runCommand(Terminal terminal) throws Exception {
             try (AdminClient client = connection.openAdminClient()) {
                 MembershipAdmin admin = new MembershipAdmin(client, connection.getTimeout());
-                View view = admin.fetchView();
+                View view = admin.fetchView().requireOneBranch();
                 MembershipChange.Builder change = createChange(admin, view);
                 describeSkippedArguments(view).forEach(line -> terminal.printProgress(Text.escapeText(line)));
                 ShardMap changed = admin.submitChange(view, change);
@@ -270,7 +269,7 @@ public final class NodeCommand {
         public CommandResult runCommand(Terminal terminal) throws Exception {
             try (AdminClient client = connection.openAdminClient()) {
                 MembershipAdmin admin = new MembershipAdmin(client, connection.getTimeout());
-                List<Member> members = selectForcedMembers(admin.fetchView());
+                List<Member> members = selectForcedMembers(admin.fetchView().requireOneBranch());
                 View result = admin.forceStart(members);
                 members.stream()
                         .filter(member -> !result.hasData(member))

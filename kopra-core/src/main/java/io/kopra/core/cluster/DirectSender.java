@@ -1,5 +1,6 @@
 package io.kopra.core.cluster;
 
+import io.kopra.core.wire.AttachedMaps;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Lane;
@@ -35,10 +36,10 @@ public record DirectSender(NodeRuntime runtime, int memberId) {
         }
     }
 
-    /** Answers a query in {@code request} with {@code report}, and with {@code shardMap} if the sender's is older. */
+    /** Answers a query in {@code request} with {@code report}, and with {@code shardMap} if the sender may lack it. */
     public void sendReport(Frame request, ShardMap shardMap, ProgressReport.Builder report) {
         Frame.Builder frame = createFrame(shardMap);
-        if (request.getShardMapVersion() < shardMap.getVersion()) {
+        if (AttachedMaps.needsMap(request, shardMap)) {
             frame.setShardMap(shardMap.toByteString());
         }
 
@@ -53,7 +54,7 @@ public record DirectSender(NodeRuntime runtime, int memberId) {
                 .setClusterId(shardMap.getClusterId())
                 .setSenderMemberId(memberId)
                 .setSenderAddress(runtime.settings().address())
-                .setShardMapVersion(shardMap.getVersion());
+                .setShardMapVersion(shardMap.getVersion()).setShardMapBranchId(shardMap.getBranchId());
     }
 
     private static Frame.Builder addHandshake(Frame.Builder frame, Handshake.Builder handshake) {

@@ -1,5 +1,6 @@
 package io.kopra.core.cluster;
 
+import io.kopra.core.wire.AttachedMaps;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
@@ -318,8 +319,8 @@ public final class Messenger {
                         frame.getSenderAddress(), nowNanos + runtime.intervals().getTickNanos())
                 == null) {
             Frame.Builder reply = headerFactory.get();
-            if (frame.getShardMapVersion() < reply.getShardMapVersion()) {
-                reply.setShardMap(topology.getEncodedShardMap());
+            if (AttachedMaps.needsMap(frame, topology.getShardMap())) {
+                reply.setShardMap(topology.getEncodedShardMap()).setIsMapActive(topology.isMapActive(nowNanos));
             }
             runtime.environment().network().sendFrame(frame.getSenderAddress(), Lane.CONTROL, reply.build());
         }
@@ -334,7 +335,7 @@ public final class Messenger {
     /** Sends {@code shardMap}, which this node need not have adopted, to whichever node has {@code address}. */
     public void sendShardMap(String address, ShardMap shardMap) {
         Frame.Builder frame =
-                headerFactory.get().setShardMapVersion(shardMap.getVersion()).setShardMap(shardMap.toByteString());
+                headerFactory.get().setShardMapVersion(shardMap.getVersion()).setShardMapBranchId(shardMap.getBranchId()).setShardMap(shardMap.toByteString());
         runtime.environment().network().sendFrame(address, Lane.CONTROL, frame.build());
     }
 

@@ -29,6 +29,7 @@ public final class Topology {
     private ShardMap shardMap;
     private ByteString encodedShardMap = ByteString.EMPTY;
     private boolean isDiskVerified = true;
+ private long mapActiveUntilNanos = Long.MIN_VALUE;
 
     /** The shard in whose current epoch this node has promised to cast no more votes, or -1. */
     private int stoppedShard = -1;
@@ -114,6 +115,15 @@ public final class Topology {
 
     public ShardMap getShardMap() {
         return shardMap;
+    }
+
+    /** Returns whether a controller has probed this node recently, and so has a majority on its branch of the map. */
+    public boolean isMapActive(long nowNanos) {
+        return nowNanos < mapActiveUntilNanos;
+    }
+
+    public void setMapActiveUntil(long deadlineNanos) {
+        mapActiveUntilNanos = deadlineNanos;
     }
 
     ByteString getEncodedShardMap() {

@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.model.MapConflicts;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.KopraException;
@@ -75,8 +76,7 @@ final class MapStore {
                     publishMap(successor);
                     // A fallback may have given the version to another map, which every node then has instead.
                     onFinished.accept(
-                            getShardMap().getVersion() < successor.getVersion()
-                                            || getShardMap().equals(successor)
+                            MapConflicts.selectMap(getShardMap(), successor).equals(successor)
                                     ? null
                                     : KopraException.createError(
                                             ErrorCode.UNAVAILABLE,
@@ -94,13 +94,13 @@ final class MapStore {
     }
 
     /**
-     * Returns version 0 unless {@code value} is a map of the cluster that {@code current} describes. Earlier releases let
-     * an admin put any value in the row, which the next change overwrites.
+     * Returns version 0 unless {@code value} is a map of the cluster that {@code current} describes, and has no conflict with it.
+     * Earlier releases let an admin put any value in the row, which the next change overwrites.
      */
     static ShardMap parseMap(ByteString value, ShardMap current) {
         try {
             ShardMap stored = ShardMap.parseFrom(value);
-            return stored.getClusterId().equals(current.getClusterId()) ? stored : ShardMap.getDefaultInstance();
+            return stored.getClusterId().equals(current.getClusterId()) && !MapConflicts.haveConflict(current, stored) ? stored : ShardMap.getDefaultInstance();
         } catch (InvalidProtocolBufferException _) {
             return ShardMap.getDefaultInstance();
         }
@@ -168,7 +168,7 @@ final class MapStore {
     /** Adopts {@code committed} if it is newer, and sends it to every node: the peer graph may be disconnected. */
     void publishMap(ShardMap committed) {
         ShardMap previous = getShardMap();
-        ShardMap shardMap = ProvisionalMaps.selectMap(previous, committed);
+        ShardMap shardMap = MapConflicts.selectMap(previous, committed);
         if (shardMap.getVersion() <= previous.getVersion()) {
             return;
         }

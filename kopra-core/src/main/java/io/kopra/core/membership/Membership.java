@@ -174,12 +174,14 @@ public final class Membership {
 
     /** After a rollback of the system shard, its voters may have a map that names none of the nodes with the later one. */
     private void sendNoticeIfUnprobed() {
-        long timeoutNanos =
-                (MemberMonitor.IDLE_PROBE_LEASES + 1) * runtime.intervals().leaseNanos();
-        if (runtime.getNowNanos() - lastContactNanos >= timeoutNanos) {
+        if (runtime.getNowNanos() - lastContactNanos >= getProbeTimeoutNanos()) {
             lastContactNanos = runtime.getNowNanos();
             sendToSystemMembers(MembershipMessage.newBuilder().setMapNotice(MapNotice.getDefaultInstance()));
         }
+    }
+
+    private long getProbeTimeoutNanos() {
+        return (MemberMonitor.IDLE_PROBE_LEASES + 1) * runtime.intervals().leaseNanos();
     }
 
     /** Called after the node has switched to a new map. {@code previousPeers} may wait for its leases to end. */
@@ -279,7 +281,8 @@ public final class Membership {
 
     private void answerProbe(int senderId, Function<MemberReport, MembershipMessage.Builder> createAnswer) {
         lastContactNanos = runtime.getNowNanos();
-        if (resync == null && !batches.isStalled()) {
+        topology.setMapActiveUntil(lastContactNanos + getProbeTimeoutNanos());
+if (resync == null && !batches.isStalled()) {
             MemberReport.Builder report = MemberReport.newBuilder()
                     .setIsDiskFull(runtime.isDiskFull())
                     .addAllProcedureNames(topology.getProcedureNames())

@@ -1,5 +1,8 @@
 package io.kopra.core.model;
 
+import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.hash.Hashing;
 import io.kopra.api.proto.MapBranch;
 import io.kopra.api.proto.Shard;
@@ -26,9 +29,7 @@ public final class MapBranches {
                 .addAllEarlierBranches(
                         branches.subList(Math.max(0, branches.size() + 1 - MAX_EARLIER_BRANCHES), branches.size()))
                 .addEarlierBranches(describeBranch(parent));
-        return builder.setBranchId(Hashing.farmHashFingerprint64()
-                        .hashBytes(builder.build().toByteArray())
-                        .asLong())
+        return builder.setBranchId(hashMap(builder))
                 .build();
     }
 
@@ -36,8 +37,44 @@ public final class MapBranches {
         return MapBranch.newBuilder()
                 .setBranchId(shardMap.getBranchId())
                 .setLastVersion(shardMap.getVersion())
-                .setLastMemberId(shardMap.getLastMemberId())
-                .build();
+                .setLastMemberId(shardMap.getLastMemberId()).setLayoutHash(hashLayout(shardMap)).build();
+    }
+
+    /** Hashes the fields on which stored data relies. Members request the others again if a map undoes them. */
+    static long hashLayout(ShardMap shardMap) {
+        ShardMap.Builder layout = ShardMap.newBuilder().setRecoveryMemberId(shardMap.getRecoveryMemberId());
+        layout.getBackupBuilder().setGeneration(shardMap.getBackup().getGeneration()).setIsRestoring(shardMap.getBackup().getIsRestoring());
+        shardMap.getMembersList().forEach(member -> layout.addMembers(member.toBuilder().clearEpochToken().clearJumpToken()));
+        shardMap.getShardsList().forEach(shard -> layout.addShardsBuilder().addAllMemberIds(shard.getMemberIdsList()).addAllJoins(shard.getJoinsList()));
+        return hashMap(layout);
+    }
+
+    private static long hashMap(ShardMap.Builder shardMap) {
+        return Hashing.farmHashFingerprint64().hashBytes(shardMap.build().toByteArray()).asLong();
+    }
+
+    /** Describes the latest map from which both descend. Every field is 0 if their {@code earlier_branches} do not reach it. */
+    static MapBranch findCommonAncestor(ShardMap first, ShardMap second) {
+        Map<Long, MapBranch> secondBranches = new HashMap<>();
+        streamBranches(second).forEach(branch -> secondBranches.put(branch.getBranchId(), branch));
+        for (MapBranch branch : streamBranches(first).toList().reversed()) {
+            MapBranch other = secondBranches.get(branch.getBranchId());
+            if (other != null) {
+                return other.getLastVersion() < branch.getLastVersion() ? other : branch;
+            }
+        }
+        return MapBranch.getDefaultInstance();
+    }
+
+    private static Stream<MapBranch> streamBranches(ShardMap shardMap) {
+        return Stream.concat(shardMap.getEarlierBranchesList().stream(), Stream.of(describeBranch(shardMap)));
+    }
+
+    /** Returns the member ids that only the branch of {@code previous} has assigned. In {@code next} they may name other nodes. */
+    public static IntStream streamUndoneMemberIds(ShardMap previous, ShardMap next) {
+        return descendsFrom(next, previous)
+                ? IntStream.empty()
+                : IntStream.rangeClosed(findCommonAncestor(previous, next).getLastMemberId() + 1, previous.getLastMemberId());
     }
 
     /** Returns whether {@code other} is {@code shardMap} or one of its ancestors. */

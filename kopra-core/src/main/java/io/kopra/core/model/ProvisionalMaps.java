@@ -49,26 +49,21 @@ public final class ProvisionalMaps {
     }
 
     /**
-     * Returns the map that follows from both: the one with the higher version, unless that is provisional and lacks
-     * confirmed changes of the other. It is then the other, with new epochs and a version above both. Every node computes
-     * the same result, so it needs no commit.
+     * Returns {@code winner} if its version is the higher one. Otherwise returns a provisional copy with new epochs and a version
+     * above both, since no node's version may fall. Every node computes the same copy, so it needs no commit.
      */
-    public static ShardMap selectMap(ShardMap own, ShardMap received) {
-        ShardMap higher = received.getVersion() > own.getVersion() ? received : own;
-        ShardMap lower = received.getVersion() > own.getVersion() ? own : received;
-        if (getConfirmedVersion(lower) <= getConfirmedVersion(higher)) {
-            return higher;
+    public static ShardMap supersedeMap(ShardMap winner, ShardMap loser) {
+        if (winner.getVersion() > loser.getVersion()) {
+            return winner;
         }
-        long version = higher.getVersion() + MIN_VERSION_GAP + lower.getVersion() % MIN_VERSION_GAP;
-        return MapBranches.startBranch(
-                lower,
-                replaceEpochs(lower, _ -> version)
-                        .setVersion(version)
-                        .setProvisionalBaseVersion(getConfirmedVersion(lower))
-                        .build());
+        long version = loser.getVersion() + MIN_VERSION_GAP + winner.getVersion() % MIN_VERSION_GAP;
+        return MapBranches.startBranch(winner, replaceEpochs(winner, _ -> version)
+                .setVersion(version)
+                .setProvisionalBaseVersion(getConfirmedVersion(winner))
+                .build());
     }
 
-    private static long getConfirmedVersion(ShardMap shardMap) {
+    static long getConfirmedVersion(ShardMap shardMap) {
         return isProvisional(shardMap) ? shardMap.getProvisionalBaseVersion() : shardMap.getVersion();
     }
 

@@ -70,11 +70,13 @@ public final class ShardRecords {
 
     /**
      * If {@code next} abandons {@code own}, returns the members that had no votes in any shard in which it keeps its own. Its
-     * records of those protect no commit, and may describe a history that a forced start has given up.
+     * records of those protect no commit, and may describe a history that a forced start has given up. The result
+     * also has the members that only the branch of {@code previous} has added.
      */
     public static List<Integer> listUnrelatedMemberIds(ShardMap previous, ShardMap next, NodeRecord own) {
-        if (!isEvicted(next, own.getMemberId())) {
-            return List.of();
+        IntStream undoneIds = MapBranches.streamUndoneMemberIds(previous, next);
+if (!isEvicted(next, own.getMemberId())) {
+            return undoneIds.boxed().toList();
         }
         Set<Integer> relatedIds = IntStream.range(0, next.getShardsCount())
                 .filter(index -> getSourceId(previous.getShards(index), own.getSite()) == own.getMemberId()
@@ -82,9 +84,9 @@ public final class ShardRecords {
                 .flatMap(index -> streamSourceIds(previous.getShards(index)))
                 .boxed()
                 .collect(Collectors.toSet());
-        return next.getMembersList().stream()
-                .map(Member::getMemberId)
-                .filter(memberId -> memberId != own.getMemberId() && !relatedIds.contains(memberId))
+        return IntStream.concat(undoneIds, next.getMembersList().stream()
+                .mapToInt(Member::getMemberId)
+                .filter(memberId -> memberId != own.getMemberId() && !relatedIds.contains(memberId))).distinct().boxed()
                 .toList();
     }
 

@@ -1,5 +1,8 @@
 package io.kopra.core.node;
 
+import io.kopra.core.membership.BranchMonitor;
+import io.kopra.core.model.ProvisionalMaps;
+import io.kopra.core.model.MapConflicts;
 import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
 import io.kopra.api.RequestValidator;
@@ -58,6 +61,7 @@ public final class Node implements CallHandler {
     private @Nullable RecoveredState recovered;
 
     private final JoinRequester joinRequester;
+private final BranchMonitor branchMonitor;
 
     /** Null while the node is empty, and once its disk is verified. */
     private @Nullable StartupCheck startupCheck;
@@ -79,7 +83,8 @@ public final class Node implements CallHandler {
         RecoveredState state = Recovery.recoverState(environment.storage(), settings.capacity());
         recovered = state;
         batches = new BatchWriter(runtime, state.lastSequence(), state.redoSequence());
-        joinRequester = new JoinRequester(runtime, (shardMap, member) -> becomeMember(shardMap, member, true));
+        branchMonitor = new BranchMonitor(runtime);
+joinRequester = new JoinRequester(runtime, (shardMap, member) -> becomeMember(shardMap, member, true));
         NodeRecord nodeRecord = state.nodeRecord();
         if (nodeRecord != null) {
             if (!nodeRecord.getNodeName().equals(settings.nodeName())) {
@@ -157,8 +162,9 @@ public final class Node implements CallHandler {
         } else if (startupCheck != null) {
             startupCheck.receiveFrame(frame);
         } else {
-            joinRequester.receiveFrame(frame);
-        }
+            joinRequester.receiveFrame(frame); }
+ShardMap shardMap = getShardMap();
+if (shardMap != null) { branchMonitor.recordFrame(frame, shardMap); }
     }
 
     @Override
@@ -288,7 +294,7 @@ public final class Node implements CallHandler {
                 .putAllCounters(runtime.events().getCountsByName());
         ShardMap shardMap = getShardMap();
         if (shardMap != null) {
-            status.setClusterId(shardMap.getClusterId()).setShardMapVersion(shardMap.getVersion());
+            status.setClusterId(shardMap.getClusterId()).setShardMapVersion(shardMap.getVersion()).addAllConflictingMapAddresses(branchMonitor.listConflictingAddresses(shardMap));
         }
         if (running != null && running.isDiskVerified()) {
             running.createInspector().fillStatus(status);
@@ -361,8 +367,8 @@ public final class Node implements CallHandler {
      * KopraException} if the node is not running.
      */
     public void changeMembership(MembershipChange change, Consumer<@Nullable RequestError> onFinished) {
-        if (startupCheck != null) {
-            startupCheck.skipMembers(change.getDeclareLost().getMemberIdsList());
+        if (change.hasSelectMap()) { selectMap(change.getSelectMap()); onFinished.accept(null); return; }
+if (startupCheck != null) { startupCheck.skipMembers(change.getDeclareLost().getMemberIdsList());
         }
         if (!change.getForceStart()) {
             getRunningNode().getMembership().changeMembership(change, onFinished);
@@ -377,6 +383,25 @@ public final class Node implements CallHandler {
                                 ErrorCode.INVALID_REQUEST,
                                 "Node %s is empty".formatted(runtime.settings().nodeName()))
                         : null);
+    }
+
+    private void selectMap(ShardMap selected) {
+        ShardMap own = getShardMap();
+        if (own == null) {
+            return;
+        }
+        if (!selected.getClusterId().equals(own.getClusterId()) || selected.getShardsCount() != own.getShardsCount()) {
+            throw new KopraException(ErrorCode.INVALID_REQUEST, "select_map is no shard map of cluster " + own.getClusterId());
+        }
+        if (MapConflicts.haveConflict(own, selected)) {
+            ShardMap next = ProvisionalMaps.supersedeMap(selected, own);
+            branchMonitor.clearObservations();
+            if (running != null) {
+                running.adoptShardMap(next);
+            } else if (!Objects.requireNonNull(startupCheck).tryAdoptShardMap(next)) {
+                throw new KopraException(createNotRunningError());
+            }
+        }
     }
 
     private RunningNode getRunningNode() {

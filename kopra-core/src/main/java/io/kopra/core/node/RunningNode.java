@@ -1,5 +1,6 @@
 package io.kopra.core.node;
 
+import io.kopra.core.model.MapConflicts;
 import com.google.common.collect.Lists;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Response;
@@ -299,7 +300,7 @@ final class RunningNode implements Membership.Host {
                 .setSenderRunId(runId)
                 .setSenderAddress(runtime.settings().address())
                 .setSyncedSequence(batches.getSyncedVoteSequence())
-                .setShardMapVersion(getShardMap().getVersion());
+                .setShardMapVersion(getShardMap().getVersion()).setShardMapBranchId(getShardMap().getBranchId());
     }
 
     void receiveFrame(Frame frame) {
@@ -310,12 +311,17 @@ final class RunningNode implements Membership.Host {
             messenger.relayFrame(frame);
             return;
         }
-        ShardMap newerMap = AttachedMaps.findNewerMap(frame, getShardMap());
-        if (newerMap != null && rollbackGuard.admitShardMap(frame)) {
-            adoptShardMap(ProvisionalMaps.selectMap(getShardMap(), newerMap));
+        ShardMap received = AttachedMaps.findUnknownMap(frame, getShardMap());
+        if (received != null && rollbackGuard.admitShardMap(frame)) {
+            ShardMap selected = frame.getIsMapActive() && !topology.isMapActive(runtime.getNowNanos())
+                    ? MapConflicts.selectActiveMap(getShardMap(), received, nodeRecord)
+                    : MapConflicts.selectMap(getShardMap(), received);
+            if (selected.getVersion() > getShardMap().getVersion()) {
+                adoptShardMap(selected);
+            }
         }
-        if (frame.getShardMapVersion() != getShardMap().getVersion()) {
-            messenger.exchangeShardMaps(frame);
+        if (frame.getShardMapVersion() != getShardMap().getVersion() || frame.getShardMapBranchId() != getShardMap().getBranchId()) {
+messenger.exchangeShardMaps(frame);
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {
             if (message.hasHandshake()) {
@@ -325,7 +331,7 @@ final class RunningNode implements Membership.Host {
         Member sender = topology.findMember(frame.getSenderMemberId());
         if (sender == null
                 || frame.getReceiverMemberId() != topology.getMemberId()
-                || frame.getShardMapVersion() > getShardMap().getVersion()) {
+                || !AttachedMaps.isFromAncestor(frame, getShardMap())) {
             return;
         }
         Peer peer = topology.findPeer(sender.getMemberId());
@@ -360,7 +366,8 @@ final class RunningNode implements Membership.Host {
     }
 
     private void receiveHandshake(Frame frame, Handshake handshake) {
-        if (handshake.hasAdmissionRequest()) {
+        // Another branch may have given the member id to a different node.
+if (handshake.hasAdmissionRequest() && !AttachedMaps.isFromOtherBranch(frame, getShardMap())) {
             membership.handleAdmissionRequest(handshake.getAdmissionRequest());
         } else if (handshake.hasEpochRequest()) {
             membership.handleEpochRequest(handshake.getEpochRequest());

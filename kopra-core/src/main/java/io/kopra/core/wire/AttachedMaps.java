@@ -1,5 +1,6 @@
 package io.kopra.core.wire;
 
+import io.kopra.core.model.MapBranches;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Frame;
@@ -9,10 +10,25 @@ import org.jspecify.annotations.Nullable;
 public final class AttachedMaps {
     private AttachedMaps() {}
 
-    /** Returns null, and decodes nothing, unless {@code frame} has a map that is newer than {@code knownMap}. */
-    public static @Nullable ShardMap findNewerMap(Frame frame, ShardMap knownMap) {
-        return frame.hasShardMap() && frame.getShardMapVersion() > knownMap.getVersion()
-                ? StoredMessages.parseMessage(ShardMap.parser(), frame.getShardMap())
+    /** Returns whether the sender's map is {@code knownMap} or one of its ancestors. */
+    public static boolean isFromAncestor(Frame frame, ShardMap knownMap) {
+        return MapBranches.descendsFrom(knownMap, frame.getShardMapBranchId(), frame.getShardMapVersion());
+    }
+
+    /** The other branch may descend from {@code knownMap}, which only its map can show. */
+    public static boolean isFromOtherBranch(Frame frame, ShardMap knownMap) {
+        return frame.getShardMapBranchId() != knownMap.getBranchId() && !isFromAncestor(frame, knownMap);
+    }
+
+    /** Returns whether a reply to {@code frame} should carry {@code knownMap}. */
+    public static boolean needsMap(Frame frame, ShardMap knownMap) {
+        return frame.getShardMapVersion() < knownMap.getVersion() || isFromOtherBranch(frame, knownMap);
+    }
+
+    /** Returns null, and decodes nothing, unless {@code frame} has a map that is newer than {@code knownMap} or from another branch. */
+    public static @Nullable ShardMap findUnknownMap(Frame frame, ShardMap knownMap) {
+        return frame.hasShardMap() && !isFromAncestor(frame, knownMap)
+? StoredMessages.parseMessage(ShardMap.parser(), frame.getShardMap())
                 : null;
     }
 }

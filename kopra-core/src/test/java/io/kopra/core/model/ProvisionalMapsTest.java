@@ -15,24 +15,24 @@ class ProvisionalMapsTest {
     @Test
     void provisionalMapReplacesItsAncestors() {
         assertThat(JUMPED_MAP.getShards(0).getEpoch()).isEqualTo(WALL_MILLIS);
-        assertThat(ProvisionalMaps.selectMap(BASE_MAP, JUMPED_MAP)).isEqualTo(JUMPED_MAP);
-        assertThat(ProvisionalMaps.selectMap(createMap(4, 2), JUMPED_MAP)).isEqualTo(JUMPED_MAP);
+        assertThat(MapConflicts.selectMap(BASE_MAP, JUMPED_MAP)).isEqualTo(JUMPED_MAP);
+        assertThat(MapConflicts.selectMap(createMap(4, 2), JUMPED_MAP)).isEqualTo(JUMPED_MAP);
     }
 
     @Test
     void latestConfirmedMapWinsInAnyOrder() {
-        ShardMap earlier = ProvisionalMaps.selectMap(createMap(4095, 2), JUMPED_MAP);
-        ShardMap later = ProvisionalMaps.selectMap(JUMPED_MAP, createMap(4096, 3));
+        ShardMap earlier = MapConflicts.selectMap(createMap(4095, 2), JUMPED_MAP);
+        ShardMap later = MapConflicts.selectMap(JUMPED_MAP, createMap(4096, 3));
 
-        ShardMap selected = ProvisionalMaps.selectMap(earlier, later);
+        ShardMap selected = MapConflicts.selectMap(earlier, later);
 
         assertThat(earlier.getVersion()).isGreaterThan(later.getVersion());
-        assertThat(selected).isEqualTo(ProvisionalMaps.selectMap(later, earlier));
+        assertThat(selected).isEqualTo(MapConflicts.selectMap(later, earlier));
         assertThat(selected.getShards(0).getMemberIdsList()).containsExactly(3);
         assertThat(selected.getShards(0).getEpoch())
                 .isEqualTo(selected.getVersion())
                 .isGreaterThan(earlier.getVersion());
-        assertThat(ProvisionalMaps.selectMap(later, selected)).isEqualTo(selected);
+        assertThat(MapConflicts.selectMap(later, selected)).isEqualTo(selected);
     }
 
     @Test
@@ -40,16 +40,17 @@ class ProvisionalMapsTest {
         ShardMap jumpedAgain = ProvisionalMaps.markProvisional(
                 JUMPED_MAP, createMap(JUMPED_MAP.getVersion() + 1, 1), WALL_MILLIS + 60_000);
 
-        ShardMap selected = ProvisionalMaps.selectMap(createMap(7, 2), jumpedAgain);
+        ShardMap selected = MapConflicts.selectMap(createMap(7, 2), jumpedAgain);
 
         assertThat(selected.getShards(0).getMemberIdsList()).containsExactly(2);
     }
 
     @Test
-    void confirmedMapReplacesTheLostBranch() {
+    void confirmedMapReplacesALostBranchOnlyIfThatHasTheSameVoters() {
         ShardMap confirmed = ProvisionalMaps.markConfirmed(JUMPED_MAP);
 
-        assertThat(ProvisionalMaps.selectMap(createMap(7, 2), confirmed)).isEqualTo(confirmed);
+        assertThat(MapConflicts.selectMap(createMap(7, 1), confirmed)).isEqualTo(confirmed);
+assertThat(MapConflicts.haveConflict(createMap(7, 2), confirmed)).isTrue();
     }
 
     @Test

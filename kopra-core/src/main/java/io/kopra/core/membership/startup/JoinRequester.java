@@ -72,9 +72,8 @@ public final class JoinRequester {
             shardMap = ShardMap.newBuilder().setClusterId(frame.getClusterId()).build();
             applyAfterNanos = nowNanos + INIT_WAIT_LEASES * runtime.intervals().leaseNanos();
         }
-        ShardMap newerMap = AttachedMaps.findNewerMap(frame, shardMap);
-        if (newerMap != null) {
-            shardMap = newerMap;
+        ShardMap received = AttachedMaps.findUnknownMap(frame, shardMap);
+if (received != null && (received.getVersion() > shardMap.getVersion() || frame.getIsMapActive())) { shardMap = received;
             nextRequestNanos = 0;
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {

@@ -1,5 +1,6 @@
 package io.kopra.core.membership.startup;
 
+import io.kopra.core.wire.AttachedMaps;
 import io.kopra.core.cluster.DirectSender;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
@@ -110,7 +111,8 @@ public final class RollbackGuard {
             boolean isEvicted = (topology.isDiskVerified() && abandonedIds.contains(frame.getSenderMemberId()))
                     || ShardRecords.isLossReportIgnored(
                             topology.getShardMap(), nodeRecord, frame.getSenderMemberId(), frame.getShardMapVersion());
-            if (!isEvicted && (isFromAdmittedRun(frame) || answersOwnQuery(report))) {
+            // The sender repeats its report once both have one branch, in which a member id names one node.
+if (!isEvicted && !AttachedMaps.isFromOtherBranch(frame, topology.getShardMap()) && (isFromAdmittedRun(frame) || answersOwnQuery(report))) {
                 reportLoss(loss);
             }
         } else if (report.getRecord().getMemberId() == nodeRecord.getMemberId()) {

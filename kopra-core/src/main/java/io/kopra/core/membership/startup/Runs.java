@@ -1,5 +1,6 @@
 package io.kopra.core.membership.startup;
 
+import io.kopra.core.model.MapBranches;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
@@ -99,14 +100,13 @@ public final class Runs {
     public static @Nullable String findLossInMap(
             NodeRecord own, ShardMap previous, ShardMap next, Map<Integer, Long> copiedJoinEpochs) {
         int memberId = own.getMemberId();
-        if (ShardRecords.findMemberById(next, memberId) == null) {
-            return memberId > next.getLastMemberId()
-                    ? "Shard map version %d is from a branch that has never added member %d"
-                            .formatted(next.getVersion(), memberId)
-                    : "Member %d was replaced or decommissioned: shard map version %d does not contain it"
-                            .formatted(memberId, next.getVersion());
+        if (MapBranches.streamUndoneMemberIds(previous, next).anyMatch(undoneId -> undoneId == memberId)) {
+            return "Shard map version %d is from a branch that has never added member %d".formatted(next.getVersion(), memberId);
         }
-        for (int shard = 0; shard < next.getShardsCount(); shard++) {
+        if (ShardRecords.findMemberById(next, memberId) == null) {
+            return "Member %d was replaced or decommissioned: shard map version %d does not contain it".formatted(memberId, next.getVersion());
+        }
+for (int shard = 0; shard < next.getShardsCount(); shard++) {
             Shard before = previous.getShards(shard);
             if (hasJoined(own, before, next.getShards(shard))
                     && !ShardRecords.hasCopied(before, own, copiedJoinEpochs.get(shard))) {
@@ -130,14 +130,14 @@ public final class Runs {
     /**
      * Returns whether the member is removed, and another has a whole copy of each of its shards. After the recovery of a lost
      * majority, after a force-start that skipped it, or at an address that is still a member's, an operator may need this disk.
-     * A map with a lower {@code last_member_id} is from another branch, whose voters have not copied this member's shards.
+     * The voters of another branch of the map have not copied this member's shards.
      */
     static boolean isDataRedundant(NodeRecord own, ShardMap previous, ShardMap next) {
         Member member = ShardRecords.findMemberById(previous, own.getMemberId());
         return member != null
                 && !member.getIsAbandoned()
                 && !member.getKeepsRecoveredData()
-                && next.getLastMemberId() >= previous.getLastMemberId()
+                && next.getLastMemberId() >= previous.getLastMemberId() && MapBranches.descendsFrom(next, previous)
                 && ShardRecords.findMember(
                                 next,
                                 other -> other.getMemberId() == member.getMemberId()

@@ -1,5 +1,6 @@
 package io.kopra.core.membership.startup;
 
+import io.kopra.core.model.MapConflicts;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
@@ -266,11 +267,14 @@ public final class StartupCheck {
         if (!isForThisNode(frame)) {
             return;
         }
-        ShardMap newerMap = AttachedMaps.findNewerMap(frame, shardMap);
-        if (newerMap != null && !isFinished) {
-            adoptShardMap(ProvisionalMaps.selectMap(shardMap, newerMap));
+        ShardMap received = AttachedMaps.findUnknownMap(frame, shardMap);
+        if (received != null && !isFinished) {
+            adoptShardMap(frame.getIsMapActive()
+                    ? MapConflicts.selectActiveMap(shardMap, received, nodeRecord)
+                    : MapConflicts.selectMap(shardMap, received));
         }
-        if (frame.getShardMapVersion() > shardMap.getVersion()
+        boolean hasConflict = received != null && MapConflicts.haveConflict(shardMap, received);
+if (frame.getShardMapVersion() > shardMap.getVersion()
                 && frame.getSenderMemberId() != ShardRecords.NO_MEMBER
                 && !isFinished
                 && runtime.getNowNanos() >= nextMapRequestNanos) {
@@ -291,7 +295,7 @@ public final class StartupCheck {
                                 .setAwaitsAnswer(listSilentPeers().stream()
                                         .anyMatch(peer -> peer.getMemberId() == query.getMemberId()))
                                 .setRecord(Runs.findPeerRecord(nodeRecord, query.getMemberId())));
-            } else if (handshake.hasProgressReport() && !isFinished) {
+            } else if (handshake.hasProgressReport() && !isFinished && !hasConflict) {
                 handleReport(frame, handshake.getProgressReport());
             }
         }
@@ -327,6 +331,15 @@ public final class StartupCheck {
         if (report.getQuery().getRunId() == runId && frame.getShardMapVersion() <= shardMap.getVersion()) {
             reports.addReport(frame.getSenderMemberId(), report);
         }
+    }
+
+    /** Returns false if the check has already passed with its present map. */
+    public boolean tryAdoptShardMap(ShardMap newShardMap) {
+        if (isFinished) {
+            return false;
+        }
+        adoptShardMap(newShardMap);
+        return true;
     }
 
     private void adoptShardMap(ShardMap newShardMap) {

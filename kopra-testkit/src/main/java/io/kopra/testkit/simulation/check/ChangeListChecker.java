@@ -92,7 +92,7 @@ final class ChangeListChecker {
     void recordAttachedMap(Frame frame) {
         Grantor grantor = getGrantor(frame.getSenderMemberId());
         grantor.sentMap =
-                Objects.requireNonNullElse(AttachedMaps.findNewerMap(frame, grantor.sentMap), grantor.sentMap);
+                Objects.requireNonNullElse(AttachedMaps.findUnknownMap(frame, grantor.sentMap), grantor.sentMap);
     }
 
     void checkReply(Frame frame, LeaseReply reply) {

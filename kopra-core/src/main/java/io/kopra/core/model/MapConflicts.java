@@ -1,0 +1,82 @@
+package io.kopra.core.model;
+
+import io.kopra.api.proto.MapBranch;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.proto.NodeRecord;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses between two shard maps (journal/map-branches.md). They conflict if their layouts differ, and each is confirmed since their last common
+ * ancestor. Versions come from wall clocks, so they never decide a conflict.
+ */
+public final class MapConflicts {
+    private static final Comparator<ShardMap> VERSION_ORDER =
+            Comparator.comparingLong(ShardMap::getVersion).thenComparingLong(ShardMap::getBranchId);
+
+    private MapConflicts() {}
+
+    public static boolean haveConflict(ShardMap first, ShardMap second) {
+        return findWinner(first, second) == null;
+    }
+
+    /** Returns the map that follows from both, or {@code own} if they conflict. Every node computes the same result. */
+    public static ShardMap selectMap(ShardMap own, ShardMap received) {
+        if (MapBranches.descendsFrom(own, received)) {
+            return own;
+        }
+        ShardMap winner = findWinner(own, received);
+        if (winner == null) {
+            return own;
+        }
+        return ProvisionalMaps.supersedeMap(winner, VERSION_ORDER.compare(winner, own) == 0 ? received : own);
+    }
+
+    /**
+     * Like {@link #selectMap}, for a {@code node} that hears from no controller, while the sender of {@code received} does. It
+     * leaves a conflicting branch if an operator has given its data up, or if that branch has moved none of its shards.
+     */
+    public static ShardMap selectActiveMap(ShardMap own, ShardMap received, NodeRecord node) {
+        return haveConflict(own, received) && canLeaveBranch(own, received, node)
+                ? ProvisionalMaps.supersedeMap(received, own)
+                : selectMap(own, received);
+    }
+
+    private static @Nullable ShardMap findWinner(ShardMap first, ShardMap second) {
+        List<ShardMap> maps = Stream.of(first, second).sorted(VERSION_ORDER).toList();
+        ShardMap lower = maps.getFirst();
+        ShardMap higher = maps.getLast();
+        if (MapBranches.descendsFrom(higher, lower)) {
+            return higher;
+        }
+        MapBranch ancestor = MapBranches.findCommonAncestor(lower, higher);
+        if (ProvisionalMaps.getConfirmedVersion(lower) <= ancestor.getLastVersion()) {
+            return higher;
+        } else if (ProvisionalMaps.getConfirmedVersion(higher) <= ancestor.getLastVersion()) {
+            return lower;
+        }
+        return MapBranches.hashLayout(lower) == MapBranches.hashLayout(higher) ? higher : null;
+    }
+
+    private static boolean canLeaveBranch(ShardMap own, ShardMap other, NodeRecord node) {
+        MapBranch ancestor = MapBranches.findCommonAncestor(own, other);
+        return node.getMemberId() <= ancestor.getLastMemberId()
+                && (ShardRecords.isEvicted(other, node.getMemberId()) || MapBranches.hashLayout(own) == ancestor.getLayoutHash()
+                        || IntStream.range(0, own.getShardsCount())
+                                .noneMatch(index -> hasMoved(own.getShards(index), other.getShards(index), ancestor, node)));
+    }
+
+    /** Returns whether {@code node} stores the shard in either branch, and its own branch has given the shard other sources. */
+    private static boolean hasMoved(Shard own, Shard other, MapBranch ancestor, NodeRecord node) {
+        int[] sourceIds = ShardRecords.streamSourceIds(own).toArray();
+        return Stream.of(own, other).anyMatch(shard -> ShardRecords.isStoredBy(shard, node.getSite(), node.getMemberId()))
+                && own.getEpoch() > ancestor.getLastVersion()
+                && (!Arrays.equals(sourceIds, ShardRecords.streamSourceIds(other).toArray())
+                        || Arrays.stream(sourceIds).anyMatch(memberId -> memberId > ancestor.getLastMemberId()));
+    }
+}

@@ -1,0 +1,79 @@
+package io.kopra.core.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.proto.NodeRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class MapConflictsTest {
+    private static final ShardMap FIRST_MAP = ShardMap.newBuilder()
+            .setVersion(1)
+            .setLastMemberId(2)
+            .addMembers(Member.newBuilder().setMemberId(1))
+            .addMembers(Member.newBuilder().setMemberId(2))
+            .addShards(Shard.newBuilder().setEpoch(1).addMemberIds(1))
+            .addShards(Shard.newBuilder().setEpoch(1).addMemberIds(2))
+            .build();
+
+    @Test
+    void gossipOfBranchesWithOneLayoutConverges() {
+        for (int seed = 0; seed < 100; seed++) {
+            Random random = new Random(seed);
+            List<ShardMap> maps = new ArrayList<>(List.of(FIRST_MAP));
+            while (maps.size() < 8) {
+                ShardMap parent = maps.get(random.nextInt(maps.size()));
+                ShardMap child = ProvisionalMaps.markProvisional(parent, parent, random.nextLong(1L << 40));
+                maps.add(random.nextBoolean() ? child : ProvisionalMaps.markConfirmed(child));
+            }
+            for (int exchangeCount = 0; exchangeCount < 400; exchangeCount++) {
+                int index = random.nextInt(maps.size());
+                ShardMap received = maps.get(random.nextInt(maps.size()));
+                ShardMap selected = MapConflicts.selectMap(maps.get(index), received);
+                assertThat(selected).isEqualTo(MapConflicts.selectMap(received, maps.get(index)));
+                assertThat(selected.getVersion()).isGreaterThanOrEqualTo(maps.set(index, selected).getVersion());
+            }
+            assertThat(maps).as("seed=%d", seed).containsOnly(maps.getFirst());
+        }
+    }
+
+    @Test
+    void nodeLeavesAConflictingBranchOnlyIfThatHasMovedNoneOfItsShards() {
+        ShardMap.Builder moved = FIRST_MAP.toBuilder().setVersion(1L << 41).setLastMemberId(3);
+        moved.addMembersBuilder().setMemberId(3);
+        moved.getShardsBuilder(1).setEpoch(2).setMemberIds(0, 3);
+        ShardMap own = moved.build();
+        ShardMap active = createBranch(FIRST_MAP);
+
+        assertThat(selectActiveMap(own, active, 2)).isEqualTo(own);
+        assertThat(selectActiveMap(own, active, 3)).isEqualTo(own);
+        ShardMap selected = selectActiveMap(own, active, 1);
+        assertThat(selected.getVersion()).isGreaterThan(own.getVersion());
+        assertThat(MapBranches.descendsFrom(selected, active)).isTrue();
+        assertThat(MapConflicts.haveConflict(selected, own)).isTrue();
+        assertThat(MapBranches.streamUndoneMemberIds(own, selected)).containsExactly(3);
+    }
+
+    @Test
+    void mapFromBeforeAllRecordedBranchesIsAnAncestor() {
+        ShardMap latest = FIRST_MAP;
+        for (int count = 0; count < MapBranches.MAX_EARLIER_BRANCHES + 2; count++) {
+            latest = createBranch(latest);
+            assertThat(MapBranches.descendsFrom(latest, FIRST_MAP)).isTrue();
+        }
+        assertThat(latest.getEarlierBranchesCount()).isEqualTo(MapBranches.MAX_EARLIER_BRANCHES);
+    }
+
+    private static ShardMap createBranch(ShardMap parent) {
+        return ProvisionalMaps.markConfirmed(ProvisionalMaps.markProvisional(parent, parent, 0));
+    }
+
+    private static ShardMap selectActiveMap(ShardMap own, ShardMap active, int memberId) {
+        return MapConflicts.selectActiveMap(own, active, NodeRecord.newBuilder().setMemberId(memberId).build());
+    }
+}

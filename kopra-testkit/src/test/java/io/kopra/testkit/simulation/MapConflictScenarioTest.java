@@ -1,0 +1,180 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.MachineData;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three sites of two nodes. The voters of the system shard are restored from copies, and both branches change the members. */
+class MapConflictScenarioTest {
+    private static final long DAY_MILLIS = 86_400_000;
+
+    private final ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(2, 2, 2));
+    private final List<String> groupIds = ScriptedCluster.listGroupIds(16);
+    private final List<Machine> systemMachines;
+    private final List<Machine> otherMachines;
+    private final List<MachineData.Backup> backups;
+
+    MapConflictScenarioTest() {
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        script.cluster.removeObserver(script.testbed.checker());
+        systemMachines = Stream.of(A, B, C)
+                .map(site -> script.cluster.findVoter(ShardRecords.SYSTEM_GROUP_ID, site))
+                .toList();
+        otherMachines = script.cluster.getMachines().stream()
+                .filter(machine -> !systemMachines.contains(machine))
+                .toList();
+        script.commitWrites(A, groupIds, 1);
+        script.runFor(2 * LEASE_NANOS);
+        List<Runnable> restarts = killMachines(systemMachines);
+        backups = systemMachines.stream().map(machine -> machine.getData().createBackup()).toList();
+        restarts.forEach(Runnable::run);
+        script.runFor(2 * LEASE_NANOS);
+    }
+
+    /** The lost branch gives up the system node of site a, or changes only generations. The cluster then replaces a node. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "86400000, true", "86400000, false"})
+    void minorityOnALostBranchJoinsTheActiveOne(long clockErrorMillis, boolean isLostBranchForced) {
+        List<Runnable> majorityRestarts = killMachines(otherMachines.subList(0, 2));
+        rebootSystemMachines(clockErrorMillis);
+        if (isLostBranchForced) {
+            majorityRestarts.add(systemMachines.get(A).killProcess());
+            forceStartAfterReboot(systemMachines.get(C));
+        }
+        Runnable restartMinority = otherMachines.get(C).killProcess();
+        restoreSystemMachines();
+        majorityRestarts.forEach(Runnable::run);
+        script.runFor(10 * LEASE_NANOS);
+        replaceNode(otherMachines.get(A));
+        List<Member> expectedMembers = fetchMap(systemMachines.get(B)).getMembersList();
+        List<Integer> expectedIds = listMemberIds(List.of(systemMachines.get(A), otherMachines.get(C)));
+        script.commitWrites(B, groupIds.stream().filter(id -> !isOnOtherMachines(id)).toList(), 1);
+
+        restartMinority.run();
+        script.runFor(60 * LEASE_NANOS);
+
+        ShardMap shardMap = fetchMap(systemMachines.get(B));
+        assertThat(shardMap.getMembersList()).extracting(Member::getNodeName).contains(expectedMembers.getLast().getNodeName());
+        assertThat(listMemberIds(List.of(systemMachines.get(A), otherMachines.get(C)))).isEqualTo(expectedIds);
+        assertThat(fetchMap(otherMachines.get(C))).isEqualTo(shardMap);
+        assertThat(ShardMaps.isConverged(shardMap)).isTrue();
+        assertThat(groupIds).allMatch(id -> script.readCount(id, B) == (isOnOtherMachines(id) ? 1 : 2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, DAY_MILLIS})
+    void replacementsOfALostBranchKeepTheirDataUntilAnOperatorSelectsAMap(long clockErrorMillis) {
+        rebootSystemMachines(clockErrorMillis);
+        List<Machine> replacements = otherMachines.stream().map(this::replaceNode).toList();
+        List<Integer> expectedIds = listMemberIds(replacements);
+        var _ = killMachines(otherMachines);
+        List<Runnable> restarts = killMachines(replacements);
+        restoreSystemMachines();
+        Runnable restartSkippedMachine = systemMachines.get(B).killProcess();
+        forceStartAfterReboot(systemMachines.get(C));
+
+        restarts.forEach(Runnable::run);
+        script.runFor(40 * LEASE_NANOS);
+
+        assertThat(listMemberIds(replacements)).isEqualTo(expectedIds);
+        //NEW
+        assertThat(getStatus(systemMachines.get(A)).getConflictingMapAddressesList())
+                .contains(replacements.getFirst().createMember().getAddress());
+
+        MembershipChange.Builder selection = MembershipChange.newBuilder().setSelectMap(fetchMap(replacements.getFirst()));
+        for (int site : List.of(A, C)) {
+            assertThat(script.changeMembership(getIndex(systemMachines.get(site)), selection)).isNull();
+        }
+        systemMachines.get(B).getData().wipeDisks().run();
+        restartSkippedMachine.run();
+        script.awaitSettledMembers();
+
+        assertThat(groupIds).allMatch(id -> script.readCount(id, A) == 1);
+        assertThat(getStatus(systemMachines.get(A)).getConflictingMapAddressesList()).isEmpty();
+        //END
+    }
+
+    private boolean isOnOtherMachines(String groupId) {
+        return !systemMachines.contains(script.cluster.findVoter(groupId, C));
+    }
+
+    private void rebootSystemMachines(long clockErrorMillis) {
+        systemMachines.getFirst().getHardware().clock.stepWallClock(clockErrorMillis);
+        systemMachines.stream().map(Machine::cutPower).toList().forEach(Runnable::run);
+        script.runFor(10 * LEASE_NANOS);
+        systemMachines.getFirst().getHardware().clock.stepWallClock(-clockErrorMillis);
+    }
+
+    private void forceStartAfterReboot(Machine machine) {
+        machine.cutPower().run();
+        script.runFor(5 * LEASE_NANOS);
+        script.changeMembership(getIndex(machine), MembershipChange.newBuilder().setForceStart(true));
+        script.runUntil(machine::hasSyncWatermark);
+        script.runFor(5 * LEASE_NANOS);
+    }
+
+    private void restoreSystemMachines() {
+        IntStream.range(0, systemMachines.size())
+                .mapToObj(index -> systemMachines.get(index).getData().restoreBackup(backups.get(index), false))
+                .toList()
+                .forEach(Runnable::run);
+        script.runFor(10 * LEASE_NANOS);
+    }
+
+    private Machine replaceNode(Machine replaced) {
+        replaced.getData().allowLossReport();
+        Machine replacement = script.cluster.addMachine(replaced.getSite());
+        MembershipChange.Builder change = MembershipChange.newBuilder();
+        change.getReplaceBuilder()
+                .setNodeName(replaced.getName())
+                .setNewNodeName(replacement.getName())
+                .setNewAddress(replacement.createMember().getAddress());
+        assertThat(script.changeMembership(getIndex(systemMachines.get(B)), change)).isNull();
+        script.runFor(30 * LEASE_NANOS);
+        return replacement;
+    }
+
+    private ShardMap fetchMap(Machine machine) {
+        List<ShardMap> shardMaps = new ArrayList<>();
+        machine.runOnNode(node -> shardMaps.add(Objects.requireNonNull(node.getShardMap())));
+        script.runUntil(() -> !shardMaps.isEmpty());
+        return shardMaps.getFirst();
+    }
+
+    private int getIndex(Machine machine) {
+        return script.cluster.getMachines().indexOf(machine);
+    }
+
+    private static NodeStatus getStatus(Machine machine) {
+        return Objects.requireNonNull(machine.getStatus());
+    }
+
+    private static List<Integer> listMemberIds(List<Machine> machines) {
+        return machines.stream().map(machine -> machine.getData().getMemberId()).toList();
+    }
+
+    private static List<Runnable> killMachines(List<Machine> machines) {
+        return new ArrayList<>(machines.stream().map(Machine::killProcess).toList());
+    }
+}

@@ -417,7 +417,8 @@ public final class NodeCommand {
         }
 
         private static String describeRisk(ShardMap shardMap, Set<Integer> shards, Set<Integer> lostIds) {
-            long emptyCount = shards.stream()
+            List<String> survivorNames = shardMap.getMembersList().stream().filter(member -> member.getState() != MemberState.INVITED && !lostIds.contains(member.getMemberId())).map(Member::getNodeName).toList();
+long emptyCount = shards.stream()
                     .filter(shard ->
                             ShardRecords.countSources(shardMap.getShards(shard), id -> !lostIds.contains(id)) == 0)
                     .count();
@@ -426,7 +427,8 @@ public final class NodeCommand {
                     - acknowledged commits that only the lost nodes held are lost, and positions jump;
                     - a group whose full replicas are all lost comes back empty;
                     - queued messages to or from their groups may be lost or applied twice.
-                    The lost nodes must stay stopped, or start with empty data directories. To go on, add --accept-data-loss.""".formatted(shards.size(), shardMap.getShardsCount(), emptyCount);
+                    The survivors are %s. If a node that you have added or used as a replacement is missing, start it and do not go on.
+                    The lost nodes must stay stopped, or start with empty data directories. To go on, add --accept-data-loss.""".formatted(shards.size(), shardMap.getShardsCount(), emptyCount, survivorNames);
         }
     }
 }

@@ -36,10 +36,13 @@ final class MapEditor {
     /** Keeps message sequences, which have the time of a jump above bit 31, below 2^63. */
     private static final long MAX_JUMP_SECONDS = 4_000_000_000L;
 
-    private final ShardMap original;
+    private static final int MAX_REMOVED_ADDRESSES = 64;
+
+private final ShardMap original;
     private final long version;
     private final Map<Integer, Member> members = new TreeMap<>();
     private final List<Shard> shards;
+private final List<String> removedAddresses;
     private int lastMemberId;
     private int recoveryMemberId;
     private long positionOffset;
@@ -53,7 +56,8 @@ final class MapEditor {
         this.version = version;
         original.getMembersList().forEach(member -> members.put(member.getMemberId(), member));
         shards = new ArrayList<>(original.getShardsList());
-        lastMemberId = original.getLastMemberId();
+        removedAddresses = new ArrayList<>(original.getRemovedAddressesList());
+lastMemberId = original.getLastMemberId();
         recoveryMemberId = original.getRecoveryMemberId();
         positionOffset = original.getPositionOffset();
     }
@@ -72,13 +76,18 @@ final class MapEditor {
 
     /** Adds {@code member} under a new id, and returns that id. */
     int addMember(Member.Builder member) {
-        updateMember(member.setMemberId(++lastMemberId));
+        removedAddresses.remove(member.getAddress());
+updateMember(member.setMemberId(++lastMemberId));
         return lastMemberId;
     }
 
     void removeMember(int memberId) {
-        members.remove(memberId);
-    }
+        members.remove(memberId); }
+
+void recordRemovedAddress(String address) {
+removedAddresses.add(address);
+if (removedAddresses.size() > MAX_REMOVED_ADDRESSES) { removedAddresses.removeFirst(); }
+}
 
     /**
      * Replaces a member whose data is lost by {@code successor}, which joins each of its shards. A successor with no
@@ -259,7 +268,7 @@ final class MapEditor {
                 .addAllMembers(members.values())
                 .clearShards()
                 .addAllShards(shards)
-                .setLastMemberId(lastMemberId)
+                .clearRemovedAddresses().addAllRemovedAddresses(removedAddresses).setLastMemberId(lastMemberId)
                 .setRecoveryMemberId(recoveryMemberId)
                 .setPositionOffset(positionOffset);
         return edited.build().equals(original)

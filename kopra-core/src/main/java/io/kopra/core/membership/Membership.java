@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.cluster.VoterSet;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
@@ -77,6 +78,8 @@ public final class Membership {
     /** When this node last had a probe from a controller, or sent a notice for lack of one. */
     private long lastContactNanos;
 
+private long nextFormerVoterNoticeNanos;
+
     /** {@code maxLeaseNanos} returns the longest duration of a lease that may still be in use. */
     public Membership(
             NodeRuntime runtime,
@@ -98,7 +101,7 @@ public final class Membership {
         this.topology = topology;
         this.messenger = messenger;
         this.batches = batches;
-        this.terms = terms;
+        this.terms = terms; nextFormerVoterNoticeNanos = runtime.getNowNanos();
         lastContactNanos = runtime.getNowNanos();
         MapStore store = new MapStore(runtime, topology, messenger, batches, host);
         controller = new Controller(runtime, topology, localVoter, detector, store, this::sendMessage);
@@ -168,7 +171,8 @@ public final class Membership {
             cleaner.dropReleasedShards();
             sendNoticeIfUnprobed();
         }
-        copier.advanceCopies();
+        notifyFormerVotersIfNoMajority();
+copier.advanceCopies();
         source.expireStreams();
     }
 
@@ -177,6 +181,21 @@ public final class Membership {
         if (runtime.getNowNanos() - lastContactNanos >= getProbeTimeoutNanos()) {
             lastContactNanos = runtime.getNowNanos();
             sendToSystemMembers(MembershipMessage.newBuilder().setMapNotice(MapNotice.getDefaultInstance()));
+        }
+    }
+
+    /** An operator could otherwise recover from the map and rows of such a node, which knows nothing of this one. */
+    private void notifyFormerVotersIfNoMajority() {
+        if (runtime.getNowNanos() < nextFormerVoterNoticeNanos) {
+            return;
+        }
+        nextFormerVoterNoticeNanos = runtime.getNowNanos() + runtime.intervals().getRetryNanos();
+        List<String> addresses = ShardRecords.listFormerVoterAddresses(topology.getShardMap(), topology.getMemberId());
+        if (!addresses.isEmpty() && !topology.listVoterSets().stream().allMatch(VoterSet::hasLiveMajority)) {
+            NodeMessage notice = NodeMessage.newBuilder()
+                    .setMembership(MembershipMessage.newBuilder().setMapNotice(MapNotice.getDefaultInstance()))
+                    .build();
+            addresses.forEach(address -> messenger.sendToAddress(address, notice));
         }
     }
 

@@ -1,5 +1,7 @@
 package io.kopra.core.model;
 
+import java.util.stream.Stream;
+import io.kopra.api.proto.MemberState;
 import com.google.common.collect.Streams;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Join;
@@ -47,6 +49,15 @@ public final class ShardRecords {
 
     public static @Nullable Member findMemberByName(ShardMap shardMap, String nodeName) {
         return findMember(shardMap, member -> member.getNodeName().equals(nodeName));
+    }
+
+    /** Returns the nodes whose shards may have moved while they were down, and whose maps then lack the new voters. */
+    public static List<String> listFormerVoterAddresses(ShardMap shardMap, int ownMemberId) {
+        return Stream.concat(shardMap.getRemovedAddressesList().stream(),
+                shardMap.getMembersList().stream()
+                        .filter(member -> member.getMemberId() != ownMemberId && member.getState() != MemberState.ACTIVE && member.getState() != MemberState.INVITED)
+                        .map(Member::getAddress))
+                .toList();
     }
 
     /** Returns whether the member is abandoned or removed, and so may remember a history that an operator has given up. */

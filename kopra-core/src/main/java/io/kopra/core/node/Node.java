@@ -368,7 +368,7 @@ if (shardMap != null) { branchMonitor.recordFrame(frame, shardMap); }
      */
     public void changeMembership(MembershipChange change, Consumer<@Nullable RequestError> onFinished) {
         if (change.hasSelectMap()) { selectMap(change.getSelectMap()); onFinished.accept(null); return; }
-if (startupCheck != null) { startupCheck.skipMembers(change.getDeclareLost().getMemberIdsList());
+if (startupCheck != null && change.hasDeclareLost()) { startupCheck.skipLostMembers(change.getDeclareLost().getMemberIdsList());
         }
         if (!change.getForceStart()) {
             getRunningNode().getMembership().changeMembership(change, onFinished);

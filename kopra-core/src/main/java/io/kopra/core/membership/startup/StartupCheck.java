@@ -49,6 +49,8 @@ public final class StartupCheck {
     /** Connections are still being opened, and frames are dropped meanwhile, so the first queries repeat quickly. */
     private static final int FAST_QUERY_COUNT = 50;
 
+private static final int SUCCESSOR_WAIT_LEASES = 3;
+
     private final NodeRuntime runtime;
     private final ShardMap diskShardMap;
     private final Map<Integer, Long> copiedJoinEpochs;
@@ -206,8 +208,13 @@ public final class StartupCheck {
         return isClusterNew || reports.isExempt(memberId);
     }
 
-    /** Stops waiting for members whose data an operator has given up. */
-    public void skipMembers(List<Integer> memberIds) {
+    /** Stops waiting for members that an operator declares lost, once a successor has had time to announce a later map. */
+    public void skipLostMembers(List<Integer> memberIds) {
+        long delayNanos = startNanos + SUCCESSOR_WAIT_LEASES * runtime.intervals().leaseNanos() - runtime.getNowNanos();
+        runtime.timers().scheduleAfter(Math.max(0, delayNanos), () -> skipMembers(memberIds));
+    }
+
+    private void skipMembers(List<Integer> memberIds) {
         reports.skipMembers(memberIds);
     }
 
@@ -405,7 +412,8 @@ if (frame.getShardMapVersion() > shardMap.getVersion()
                     peer.getAddress(), shardMap, Handshake.newBuilder().setProgressQuery(query));
         }
         if (lacksMajority()) {
-            // All peers may have been replaced, and no member contacts a node that was removed.
+            ShardRecords.listFormerVoterAddresses(shardMap, getMemberId()).forEach(this::requestShardMap);
+// All peers may have been replaced, and no member with a majority contacts a node that was removed.
             Member polled = shardMap.getMembers(Math.floorMod(polledMemberCount++, shardMap.getMembersCount()));
             if (polled.getMemberId() != getMemberId() && !listPeers().contains(polled)) {
                 requestShardMap(polled.getAddress());

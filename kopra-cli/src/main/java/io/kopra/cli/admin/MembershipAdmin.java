@@ -1,8 +1,5 @@
 package io.kopra.cli.admin;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.kopra.core.model.MapConflicts;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.ErrorCode;
@@ -15,13 +12,16 @@ import io.kopra.cli.framework.CommandException;
 import io.kopra.client.AdminClient;
 import io.kopra.client.AdminClient.NodeResult;
 import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.ShardRecords;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
@@ -51,7 +51,9 @@ public final class MembershipAdmin {
         public View requireOneBranch() {
             for (NodeStatus status : statuses.values()) {
                 if (status.getConflictingMapAddressesCount() > 0) {
-                    throw new CommandException("INVALID_REQUEST", "Node %s %s".formatted(status.getNodeName(), describeMapConflict(status)));
+                    throw new CommandException(
+                            "INVALID_REQUEST",
+                            "Node %s %s".formatted(status.getNodeName(), describeMapConflict(status)));
                 }
             }
             return this;
@@ -107,7 +109,7 @@ public final class MembershipAdmin {
 
     static String describeMapConflict(NodeStatus status) {
         return ("has a shard map that conflicts with that of the nodes at %s, and both sides keep their data."
-                + " Run `kopra node select-map` with %s to keep this map, or with one of those addresses to keep theirs")
+                        + " Run `kopra node select-map` with %s to keep this map, or with one of those addresses to keep theirs")
                 .formatted(status.getConflictingMapAddressesList(), status.getAddress());
     }
 
@@ -115,14 +117,16 @@ public final class MembershipAdmin {
     public List<String> listConflictingAddresses(ShardMap selected) throws InterruptedException {
         Set<String> visitedAddresses = new HashSet<>();
         List<String> conflictingAddresses = new ArrayList<>();
-        List<String> nextAddresses = new ArrayList<>(selected.getMembersList().stream().map(Member::getAddress).toList());
+        List<String> nextAddresses = new ArrayList<>(
+                selected.getMembersList().stream().map(Member::getAddress).toList());
         while (!nextAddresses.isEmpty()) {
             List<Member> nodes = nextAddresses.stream()
                     .filter(visitedAddresses::add)
                     .map(address -> Member.newBuilder().setAddress(address).build())
                     .toList();
             nextAddresses.clear();
-            for (NodeResult<NodeStatus> result : admin.callMembers(nodes, address -> admin.getStatus(address, NODE_TIMEOUT))) {
+            for (NodeResult<NodeStatus> result :
+                    admin.callMembers(nodes, address -> admin.getStatus(address, NODE_TIMEOUT))) {
                 NodeStatus status = result.value();
                 if (status == null || !status.getClusterId().equals(selected.getClusterId())) {
                     continue;
@@ -144,12 +148,17 @@ public final class MembershipAdmin {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         for (List<String> remaining = addresses; !remaining.isEmpty(); remaining = listConflictingAddresses(selected)) {
             if (System.nanoTime() - deadlineNanos >= 0) {
-                throw new KopraException(ErrorCode.OUTCOME_UNKNOWN,
-                        "The nodes at %s still have a conflicting shard map; repeating the command is safe".formatted(remaining));
+                throw new KopraException(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "The nodes at %s still have a conflicting shard map; repeating the command is safe"
+                                .formatted(remaining));
             }
             // A node that sets its data aside restarts, and may not answer.
             var _ = admin.callMembers(
-                    remaining.stream().map(address -> Member.newBuilder().setAddress(address).build()).toList(),
+                    remaining.stream()
+                            .map(address ->
+                                    Member.newBuilder().setAddress(address).build())
+                            .toList(),
                     address -> callNode(address, change));
             Thread.sleep(RETRY_DELAY);
         }
@@ -239,17 +248,24 @@ public final class MembershipAdmin {
 
     /** Returns once every running member has the new reset tokens. */
     public View declareRollback() throws InterruptedException {
-        long version = submitChange(fetchView().requireOneBranch(), MembershipChange.newBuilder().setDeclareRollback(true)).getVersion();
+        long version = submitChange(
+                        fetchView().requireOneBranch(),
+                        MembershipChange.newBuilder().setDeclareRollback(true))
+                .getVersion();
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
             View view = fetchView();
-            Member lagging = ShardRecords.findMember(view.shardMap(), member -> view.isRunning(member) && view.getStatus(member).getShardMapVersion() < version);
+            Member lagging = ShardRecords.findMember(
+                    view.shardMap(),
+                    member -> view.isRunning(member) && view.getStatus(member).getShardMapVersion() < version);
             if (lagging == null) {
                 return view;
             }
             if (System.nanoTime() - deadlineNanos >= 0) {
-                throw new KopraException(ErrorCode.UNAVAILABLE,
-                        "The rollback is recorded in shard map version %d, but node %s has not received that yet".formatted(version, lagging.getNodeName()));
+                throw new KopraException(
+                        ErrorCode.UNAVAILABLE,
+                        "The rollback is recorded in shard map version %d, but node %s has not received that yet"
+                                .formatted(version, lagging.getNodeName()));
             }
             Thread.sleep(RETRY_DELAY);
         }

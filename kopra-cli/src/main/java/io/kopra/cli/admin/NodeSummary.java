@@ -136,9 +136,10 @@ public record NodeSummary(
 
     private static void addProblems(List<String> problems, ShardMap shardMap, NodeStatus status) {
         if (status.getConflictingMapAddressesCount() > 0) {
-problems.add(MembershipAdmin.describeMapConflict(status));
-}
-if (isCutOff(shardMap, status)) { problems.add("reaches no majority of the sites");
+            problems.add(MembershipAdmin.describeMapConflict(status));
+        }
+        if (isCutOff(shardMap, status)) {
+            problems.add("reaches no majority of the sites");
         }
         if (!status.getWaitingReason().isEmpty()) {
             problems.add("serves no group yet: " + status.getWaitingReason());

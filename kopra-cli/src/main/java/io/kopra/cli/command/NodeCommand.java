@@ -45,7 +45,10 @@ import picocli.CommandLine.Parameters;
             NodeCommand.Decommission.class,
             NodeCommand.Replace.class,
             EraseCommand.class,
-NodeCommand.ForceStart.class, NodeCommand.Recover.class, NodeCommand.DeclareRollback.class, SelectMapCommand.class
+            NodeCommand.ForceStart.class,
+            NodeCommand.Recover.class,
+            NodeCommand.DeclareRollback.class,
+            SelectMapCommand.class
         })
 public final class NodeCommand {
     private record NodeRow(
@@ -236,7 +239,9 @@ public final class NodeCommand {
         }
     }
 
-    @Command(name = "declare-rollback", description = "After restoring disks from copies, change every group's reset token.")
+    @Command(
+            name = "declare-rollback",
+            description = "After restoring disks from copies, change every group's reset token.")
     static final class DeclareRollback implements KopraCommand {
         @Mixin
         ConnectionOptions connection = new ConnectionOptions();
@@ -417,8 +422,12 @@ public final class NodeCommand {
         }
 
         private static String describeRisk(ShardMap shardMap, Set<Integer> shards, Set<Integer> lostIds) {
-            List<String> survivorNames = shardMap.getMembersList().stream().filter(member -> member.getState() != MemberState.INVITED && !lostIds.contains(member.getMemberId())).map(Member::getNodeName).toList();
-long emptyCount = shards.stream()
+            List<String> survivorNames = shardMap.getMembersList().stream()
+                    .filter(member ->
+                            member.getState() != MemberState.INVITED && !lostIds.contains(member.getMemberId()))
+                    .map(Member::getNodeName)
+                    .toList();
+            long emptyCount = shards.stream()
                     .filter(shard ->
                             ShardRecords.countSources(shardMap.getShards(shard), id -> !lostIds.contains(id)) == 0)
                     .count();

@@ -39,13 +39,15 @@ final class SelectMapCommand implements KopraCommand {
             ShardMap selected = admin.fetchShardMap(address);
             List<String> addresses = admin.listConflictingAddresses(selected);
             if (addresses.isEmpty()) {
-                return CommandResult.createSuccess(new Selection(addresses), "No node that answers has a conflicting shard map");
+                return CommandResult.createSuccess(
+                        new Selection(addresses), "No node that answers has a conflicting shard map");
             }
             if (!acceptsDataLoss) {
                 throw new CommandException("CONFIRMATION_REQUIRED", describeRisk(selected, addresses));
             }
             admin.selectMap(selected, addresses);
-            return CommandResult.createSuccess(new Selection(addresses), "The nodes at %s have left their branch".formatted(addresses));
+            return CommandResult.createSuccess(
+                    new Selection(addresses), "The nodes at %s have left their branch".formatted(addresses));
         }
     }
 
@@ -55,7 +57,7 @@ final class SelectMapCommand implements KopraCommand {
                 - a node that is no member of the selected map sets its data aside;
                 - any other deletes the shards that the selected map does not give it;
                 - commits that only those copies have are lost.
-                A node that `force-start` or `recover` has given up in that branch must start empty. To go on, add --accept-data-loss."""
-                .formatted(selected.getMembersList().stream().map(Member::getNodeName).toList(), addresses);
+                A node that `force-start` or `recover` has given up in that branch must start empty. To go on, add --accept-data-loss.""".formatted(
+                selected.getMembersList().stream().map(Member::getNodeName).toList(), addresses);
     }
 }

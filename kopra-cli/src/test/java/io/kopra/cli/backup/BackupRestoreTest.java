@@ -364,9 +364,14 @@ class BackupRestoreTest {
                             || hasLostTask.getAndSet(true)) {
                         return localRunner.runTasks(assignments, createTask);
                     }
-                    MembershipChange rollback = MembershipChange.newBuilder().setDeclareRollback(true).build();
+                    MembershipChange rollback = MembershipChange.newBuilder()
+                            .setDeclareRollback(true)
+                            .build();
                     Futures.getUnchecked(admin.callMethod(
-                            shardMap.getMembers(0).getAddress(), AdminGrpc.getChangeMembershipMethod(), rollback, TIMEOUT));
+                            shardMap.getMembers(0).getAddress(),
+                            AdminGrpc.getChangeMembershipMethod(),
+                            rollback,
+                            TIMEOUT));
                     return List.of();
                 }
 

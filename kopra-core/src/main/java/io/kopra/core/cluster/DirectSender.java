@@ -1,6 +1,5 @@
 package io.kopra.core.cluster;
 
-import io.kopra.core.wire.AttachedMaps;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Lane;
@@ -11,6 +10,7 @@ import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.ProgressReport;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.wire.AttachedMaps;
 import java.util.List;
 
 /**
@@ -54,7 +54,8 @@ public record DirectSender(NodeRuntime runtime, int memberId) {
                 .setClusterId(shardMap.getClusterId())
                 .setSenderMemberId(memberId)
                 .setSenderAddress(runtime.settings().address())
-                .setShardMapVersion(shardMap.getVersion()).setShardMapBranchId(shardMap.getBranchId());
+                .setShardMapVersion(shardMap.getVersion())
+                .setShardMapBranchId(shardMap.getBranchId());
     }
 
     private static Frame.Builder addHandshake(Frame.Builder frame, Handshake.Builder handshake) {

@@ -1,6 +1,5 @@
 package io.kopra.core.cluster;
 
-import io.kopra.core.wire.AttachedMaps;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
@@ -13,6 +12,7 @@ import io.kopra.core.proto.PeerRecordOrBuilder;
 import io.kopra.core.proto.Route;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.wire.AttachedMaps;
 import io.kopra.core.wire.BatchNotice;
 import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.FieldWriter;
@@ -334,8 +334,11 @@ public final class Messenger {
 
     /** Sends {@code shardMap}, which this node need not have adopted, to whichever node has {@code address}. */
     public void sendShardMap(String address, ShardMap shardMap) {
-        Frame.Builder frame =
-                headerFactory.get().setShardMapVersion(shardMap.getVersion()).setShardMapBranchId(shardMap.getBranchId()).setShardMap(shardMap.toByteString());
+        Frame.Builder frame = headerFactory
+                .get()
+                .setShardMapVersion(shardMap.getVersion())
+                .setShardMapBranchId(shardMap.getBranchId())
+                .setShardMap(shardMap.toByteString());
         runtime.environment().network().sendFrame(address, Lane.CONTROL, frame.build());
     }
 

@@ -29,7 +29,7 @@ public final class Topology {
     private ShardMap shardMap;
     private ByteString encodedShardMap = ByteString.EMPTY;
     private boolean isDiskVerified = true;
- private long mapActiveUntilNanos = Long.MIN_VALUE;
+    private long mapActiveUntilNanos = Long.MIN_VALUE;
 
     /** The shard in whose current epoch this node has promised to cast no more votes, or -1. */
     private int stoppedShard = -1;

@@ -1,10 +1,10 @@
 package io.kopra.core.membership;
 
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Frame;
+import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.AttachedMaps;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +38,13 @@ public final class BranchMonitor {
         }
         removeObsoleteObservations(shardMap);
         long nowNanos = runtime.getNowNanos();
-        observationsByAddress.compute(frame.getSenderAddress(), (_, previous) -> new Observation(
-                frame.getShardMapBranchId(), frame.getShardMapVersion(), previous == null ? nowNanos : previous.firstNanos(), nowNanos));
+        observationsByAddress.compute(
+                frame.getSenderAddress(),
+                (_, previous) -> new Observation(
+                        frame.getShardMapBranchId(),
+                        frame.getShardMapVersion(),
+                        previous == null ? nowNanos : previous.firstNanos(),
+                        nowNanos));
     }
 
     public List<String> listConflictingAddresses(ShardMap shardMap) {
@@ -57,8 +62,11 @@ public final class BranchMonitor {
     }
 
     private void removeObsoleteObservations(ShardMap shardMap) {
-        long minNanos = runtime.getNowNanos() - EXPIRY_LEASES * runtime.intervals().leaseNanos();
-        observationsByAddress.values().removeIf(observation -> observation.lastNanos() < minNanos
-                || MapBranches.descendsFrom(shardMap, observation.branchId(), observation.version()));
+        long minNanos =
+                runtime.getNowNanos() - EXPIRY_LEASES * runtime.intervals().leaseNanos();
+        observationsByAddress
+                .values()
+                .removeIf(observation -> observation.lastNanos() < minNanos
+                        || MapBranches.descendsFrom(shardMap, observation.branchId(), observation.version()));
     }
 }

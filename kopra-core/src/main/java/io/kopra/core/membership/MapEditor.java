@@ -38,11 +38,11 @@ final class MapEditor {
 
     private static final int MAX_REMOVED_ADDRESSES = 64;
 
-private final ShardMap original;
+    private final ShardMap original;
     private final long version;
     private final Map<Integer, Member> members = new TreeMap<>();
     private final List<Shard> shards;
-private final List<String> removedAddresses;
+    private final List<String> removedAddresses;
     private int lastMemberId;
     private int recoveryMemberId;
     private long positionOffset;
@@ -57,7 +57,7 @@ private final List<String> removedAddresses;
         original.getMembersList().forEach(member -> members.put(member.getMemberId(), member));
         shards = new ArrayList<>(original.getShardsList());
         removedAddresses = new ArrayList<>(original.getRemovedAddressesList());
-lastMemberId = original.getLastMemberId();
+        lastMemberId = original.getLastMemberId();
         recoveryMemberId = original.getRecoveryMemberId();
         positionOffset = original.getPositionOffset();
     }
@@ -77,17 +77,20 @@ lastMemberId = original.getLastMemberId();
     /** Adds {@code member} under a new id, and returns that id. */
     int addMember(Member.Builder member) {
         removedAddresses.remove(member.getAddress());
-updateMember(member.setMemberId(++lastMemberId));
+        updateMember(member.setMemberId(++lastMemberId));
         return lastMemberId;
     }
 
     void removeMember(int memberId) {
-        members.remove(memberId); }
+        members.remove(memberId);
+    }
 
-void recordRemovedAddress(String address) {
-removedAddresses.add(address);
-if (removedAddresses.size() > MAX_REMOVED_ADDRESSES) { removedAddresses.removeFirst(); }
-}
+    void recordRemovedAddress(String address) {
+        removedAddresses.add(address);
+        if (removedAddresses.size() > MAX_REMOVED_ADDRESSES) {
+            removedAddresses.removeFirst();
+        }
+    }
 
     /**
      * Replaces a member whose data is lost by {@code successor}, which joins each of its shards. A successor with no
@@ -113,8 +116,10 @@ if (removedAddresses.size() > MAX_REMOVED_ADDRESSES) { removedAddresses.removeFi
 
     private void replaceInShard(int index, Member lost, int successorId, boolean isSuccessorVacant) {
         int site = lost.getSite();
-        setRecoverySources(
-                index, shards.get(index).getRecoverySourceIdsList().stream().filter(id -> id != lost.getMemberId()));
+        List<Integer> recoverySourceIds = shards.get(index).getRecoverySourceIdsList();
+        if (recoverySourceIds.contains(lost.getMemberId())) {
+            setRecoverySources(index, recoverySourceIds.stream().filter(id -> id != lost.getMemberId()));
+        }
         Shard shard = shards.get(index);
         if (ShardRecords.isStoredBy(shard, site, lost.getMemberId())) {
             int memberId = shard.getMemberIds(site);
@@ -167,6 +172,7 @@ if (removedAddresses.size() > MAX_REMOVED_ADDRESSES) { removedAddresses.removeFi
         shards.set(
                 index,
                 shards.get(index).toBuilder()
+                        .setEpoch(version)
                         .clearRecoverySourceIds()
                         .addAllRecoverySourceIds(memberIds.toList())
                         .build());
@@ -268,7 +274,9 @@ if (removedAddresses.size() > MAX_REMOVED_ADDRESSES) { removedAddresses.removeFi
                 .addAllMembers(members.values())
                 .clearShards()
                 .addAllShards(shards)
-                .clearRemovedAddresses().addAllRemovedAddresses(removedAddresses).setLastMemberId(lastMemberId)
+                .clearRemovedAddresses()
+                .addAllRemovedAddresses(removedAddresses)
+                .setLastMemberId(lastMemberId)
                 .setRecoveryMemberId(recoveryMemberId)
                 .setPositionOffset(positionOffset);
         return edited.build().equals(original)

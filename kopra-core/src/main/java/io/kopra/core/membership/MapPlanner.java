@@ -389,7 +389,9 @@ final class MapPlanner {
                                     || ShardRecords.isStoredBy(
                                             shardMap.getShards(index), member.getSite(), member.getMemberId()))) {
                 editor.removeMember(member.getMemberId());
-if (!observations.isLive(member.getMemberId())) { editor.recordRemovedAddress(member.getAddress()); }
+                if (!observations.isLive(member.getMemberId())) {
+                    editor.recordRemovedAddress(member.getAddress());
+                }
             }
         }
     }

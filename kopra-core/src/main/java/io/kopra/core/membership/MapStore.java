@@ -1,6 +1,5 @@
 package io.kopra.core.membership;
 
-import io.kopra.core.model.MapConflicts;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.KopraException;
@@ -20,7 +19,8 @@ import io.kopra.api.proto.Writes;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Environment;
-import io.kopra.core.model.ProvisionalMaps;
+import io.kopra.core.model.MapConflicts;
+import io.kopra.core.model.MapTransitions;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Call;
 import io.kopra.core.replica.BatchWriter;
@@ -100,7 +100,9 @@ final class MapStore {
     static ShardMap parseMap(ByteString value, ShardMap current) {
         try {
             ShardMap stored = ShardMap.parseFrom(value);
-            return stored.getClusterId().equals(current.getClusterId()) && !MapConflicts.haveConflict(current, stored) ? stored : ShardMap.getDefaultInstance();
+            return stored.getClusterId().equals(current.getClusterId()) && !MapConflicts.haveConflict(current, stored)
+                    ? stored
+                    : ShardMap.getDefaultInstance();
         } catch (InvalidProtocolBufferException _) {
             return ShardMap.getDefaultInstance();
         }
@@ -124,6 +126,7 @@ final class MapStore {
         try {
             ShardMap successor = change.apply(getShardMap());
             if (successor.getVersion() > getShardMap().getVersion()) {
+                MapTransitions.checkTransition(getShardMap(), successor);
                 return successor;
             }
         } catch (KopraException e) {

@@ -1,6 +1,5 @@
 package io.kopra.core.membership;
 
-import io.kopra.core.cluster.VoterSet;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
@@ -12,6 +11,7 @@ import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
+import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.membership.copy.CopySource;
@@ -78,7 +78,7 @@ public final class Membership {
     /** When this node last had a probe from a controller, or sent a notice for lack of one. */
     private long lastContactNanos;
 
-private long nextFormerVoterNoticeNanos;
+    private long nextFormerVoterNoticeNanos;
 
     /** {@code maxLeaseNanos} returns the longest duration of a lease that may still be in use. */
     public Membership(
@@ -101,7 +101,8 @@ private long nextFormerVoterNoticeNanos;
         this.topology = topology;
         this.messenger = messenger;
         this.batches = batches;
-        this.terms = terms; nextFormerVoterNoticeNanos = runtime.getNowNanos();
+        this.terms = terms;
+        nextFormerVoterNoticeNanos = runtime.getNowNanos();
         lastContactNanos = runtime.getNowNanos();
         MapStore store = new MapStore(runtime, topology, messenger, batches, host);
         controller = new Controller(runtime, topology, localVoter, detector, store, this::sendMessage);
@@ -172,7 +173,7 @@ private long nextFormerVoterNoticeNanos;
             sendNoticeIfUnprobed();
         }
         notifyFormerVotersIfNoMajority();
-copier.advanceCopies();
+        copier.advanceCopies();
         source.expireStreams();
     }
 
@@ -301,7 +302,7 @@ copier.advanceCopies();
     private void answerProbe(int senderId, Function<MemberReport, MembershipMessage.Builder> createAnswer) {
         lastContactNanos = runtime.getNowNanos();
         topology.setMapActiveUntil(lastContactNanos + getProbeTimeoutNanos());
-if (resync == null && !batches.isStalled()) {
+        if (resync == null && !batches.isStalled()) {
             MemberReport.Builder report = MemberReport.newBuilder()
                     .setIsDiskFull(runtime.isDiskFull())
                     .addAllProcedureNames(topology.getProcedureNames())

@@ -1,6 +1,5 @@
 package io.kopra.core.membership;
 
-import java.util.stream.IntStream;
 import com.google.errorprone.annotations.FormatMethod;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
@@ -12,6 +11,7 @@ import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ShardRecords;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Records an operator's intent in the shard map, or refuses it. The controller then moves the shards. */
@@ -52,8 +52,10 @@ final class OperatorChanges {
                 changes.declareLost(
                         Set.copyOf(change.getDeclareLost().getMemberIdsList()), executorId, wallMillis, token);
             case MIN_POSITION -> changes.editor.raisePositionOffset(change.getMinPosition());
-            case DECLARE_ROLLBACK -> IntStream.range(0, shardMap.getShardsCount()).forEach(index -> changes.editor.startGeneration(index, token, true));
-case FORCE_START -> {}
+            case DECLARE_ROLLBACK ->
+                IntStream.range(0, shardMap.getShardsCount())
+                        .forEach(index -> changes.editor.startGeneration(index, token, true));
+            case FORCE_START -> {}
             case BACKUP -> {
                 return BackupChanges.applyChange(shardMap, change.getBackup());
             }

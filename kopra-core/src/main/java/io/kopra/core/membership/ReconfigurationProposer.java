@@ -8,6 +8,7 @@ import io.kopra.core.environment.Lane;
 import io.kopra.core.membership.copy.MembershipSender;
 import io.kopra.core.membership.copy.ShardCopier;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.MapTransitions;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Ballot;
@@ -180,7 +181,9 @@ final class ReconfigurationProposer {
             editor.renewEpoch(getSystemShardIndex());
         }
         // A provisional map that the system group commits later must not undo this one.
-        return ProvisionalMaps.markConfirmed(editor.buildMap());
+        ShardMap successor = ProvisionalMaps.markConfirmed(editor.buildMap());
+        MapTransitions.checkTransition(base, successor);
+        return successor;
     }
 
     private boolean hasCopied(ShardMap shardMap) {

@@ -1,15 +1,15 @@
 package io.kopra.core.model;
 
-import java.util.stream.Stream;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.hash.Hashing;
 import io.kopra.api.proto.MapBranch;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The ancestry of shard maps (journal/map-branches.md). The system group gives the maps of one branch a total order. A map
@@ -29,28 +29,38 @@ public final class MapBranches {
                 .addAllEarlierBranches(
                         branches.subList(Math.max(0, branches.size() + 1 - MAX_EARLIER_BRANCHES), branches.size()))
                 .addEarlierBranches(describeBranch(parent));
-        return builder.setBranchId(hashMap(builder))
-                .build();
+        return builder.setBranchId(hashMap(builder)).build();
     }
 
     private static MapBranch describeBranch(ShardMap shardMap) {
         return MapBranch.newBuilder()
                 .setBranchId(shardMap.getBranchId())
                 .setLastVersion(shardMap.getVersion())
-                .setLastMemberId(shardMap.getLastMemberId()).setLayoutHash(hashLayout(shardMap)).build();
+                .setLastMemberId(shardMap.getLastMemberId())
+                .setLayoutHash(hashLayout(shardMap))
+                .build();
     }
 
     /** Hashes the fields on which stored data relies. Members request the others again if a map undoes them. */
     static long hashLayout(ShardMap shardMap) {
         ShardMap.Builder layout = ShardMap.newBuilder().setRecoveryMemberId(shardMap.getRecoveryMemberId());
-        layout.getBackupBuilder().setGeneration(shardMap.getBackup().getGeneration()).setIsRestoring(shardMap.getBackup().getIsRestoring());
-        shardMap.getMembersList().forEach(member -> layout.addMembers(member.toBuilder().clearEpochToken().clearJumpToken()));
-        shardMap.getShardsList().forEach(shard -> layout.addShardsBuilder().addAllMemberIds(shard.getMemberIdsList()).addAllJoins(shard.getJoinsList()));
+        layout.getBackupBuilder()
+                .setGeneration(shardMap.getBackup().getGeneration())
+                .setIsRestoring(shardMap.getBackup().getIsRestoring());
+        shardMap.getMembersList()
+                .forEach(member ->
+                        layout.addMembers(member.toBuilder().clearEpochToken().clearJumpToken()));
+        shardMap.getShardsList()
+                .forEach(shard -> layout.addShardsBuilder()
+                        .addAllMemberIds(shard.getMemberIdsList())
+                        .addAllJoins(shard.getJoinsList()));
         return hashMap(layout);
     }
 
     private static long hashMap(ShardMap.Builder shardMap) {
-        return Hashing.farmHashFingerprint64().hashBytes(shardMap.build().toByteArray()).asLong();
+        return Hashing.farmHashFingerprint64()
+                .hashBytes(shardMap.build().toByteArray())
+                .asLong();
     }
 
     /** Describes the latest map from which both descend. Every field is 0 if their {@code earlier_branches} do not reach it. */
@@ -74,7 +84,8 @@ public final class MapBranches {
     public static IntStream streamUndoneMemberIds(ShardMap previous, ShardMap next) {
         return descendsFrom(next, previous)
                 ? IntStream.empty()
-                : IntStream.rangeClosed(findCommonAncestor(previous, next).getLastMemberId() + 1, previous.getLastMemberId());
+                : IntStream.rangeClosed(
+                        findCommonAncestor(previous, next).getLastMemberId() + 1, previous.getLastMemberId());
     }
 
     /** Returns whether {@code other} is {@code shardMap} or one of its ancestors. */

@@ -66,17 +66,21 @@ public final class MapConflicts {
     private static boolean canLeaveBranch(ShardMap own, ShardMap other, NodeRecord node) {
         MapBranch ancestor = MapBranches.findCommonAncestor(own, other);
         return node.getMemberId() <= ancestor.getLastMemberId()
-                && (ShardRecords.isEvicted(other, node.getMemberId()) || MapBranches.hashLayout(own) == ancestor.getLayoutHash()
+                && (ShardRecords.isEvicted(other, node.getMemberId())
+                        || MapBranches.hashLayout(own) == ancestor.getLayoutHash()
                         || IntStream.range(0, own.getShardsCount())
-                                .noneMatch(index -> hasMoved(own.getShards(index), other.getShards(index), ancestor, node)));
+                                .noneMatch(index ->
+                                        hasMoved(own.getShards(index), other.getShards(index), ancestor, node)));
     }
 
     /** Returns whether {@code node} stores the shard in either branch, and its own branch has given the shard other sources. */
     private static boolean hasMoved(Shard own, Shard other, MapBranch ancestor, NodeRecord node) {
         int[] sourceIds = ShardRecords.streamSourceIds(own).toArray();
-        return Stream.of(own, other).anyMatch(shard -> ShardRecords.isStoredBy(shard, node.getSite(), node.getMemberId()))
+        return Stream.of(own, other)
+                        .anyMatch(shard -> ShardRecords.isStoredBy(shard, node.getSite(), node.getMemberId()))
                 && own.getEpoch() > ancestor.getLastVersion()
-                && (!Arrays.equals(sourceIds, ShardRecords.streamSourceIds(other).toArray())
+                && (!Arrays.equals(
+                                sourceIds, ShardRecords.streamSourceIds(other).toArray())
                         || Arrays.stream(sourceIds).anyMatch(memberId -> memberId > ancestor.getLastMemberId()));
     }
 }

@@ -57,10 +57,12 @@ public final class ProvisionalMaps {
             return winner;
         }
         long version = loser.getVersion() + MIN_VERSION_GAP + winner.getVersion() % MIN_VERSION_GAP;
-        return MapBranches.startBranch(winner, replaceEpochs(winner, _ -> version)
-                .setVersion(version)
-                .setProvisionalBaseVersion(getConfirmedVersion(winner))
-                .build());
+        return MapBranches.startBranch(
+                winner,
+                replaceEpochs(winner, _ -> version)
+                        .setVersion(version)
+                        .setProvisionalBaseVersion(getConfirmedVersion(winner))
+                        .build());
     }
 
     static long getConfirmedVersion(ShardMap shardMap) {

@@ -1,11 +1,10 @@
 package io.kopra.core.model;
 
-import java.util.stream.Stream;
-import io.kopra.api.proto.MemberState;
 import com.google.common.collect.Streams;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.proto.NodeRecord;
@@ -18,6 +17,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Questions about the members and shard records of a map. */
@@ -53,10 +53,13 @@ public final class ShardRecords {
 
     /** Returns the nodes whose shards may have moved while they were down, and whose maps then lack the new voters. */
     public static List<String> listFormerVoterAddresses(ShardMap shardMap, int ownMemberId) {
-        return Stream.concat(shardMap.getRemovedAddressesList().stream(),
-                shardMap.getMembersList().stream()
-                        .filter(member -> member.getMemberId() != ownMemberId && member.getState() != MemberState.ACTIVE && member.getState() != MemberState.INVITED)
-                        .map(Member::getAddress))
+        return Stream.concat(
+                        shardMap.getRemovedAddressesList().stream(),
+                        shardMap.getMembersList().stream()
+                                .filter(member -> member.getMemberId() != ownMemberId
+                                        && member.getState() != MemberState.ACTIVE
+                                        && member.getState() != MemberState.INVITED)
+                                .map(Member::getAddress))
                 .toList();
     }
 
@@ -86,7 +89,7 @@ public final class ShardRecords {
      */
     public static List<Integer> listUnrelatedMemberIds(ShardMap previous, ShardMap next, NodeRecord own) {
         IntStream undoneIds = MapBranches.streamUndoneMemberIds(previous, next);
-if (!isEvicted(next, own.getMemberId())) {
+        if (!isEvicted(next, own.getMemberId())) {
             return undoneIds.boxed().toList();
         }
         Set<Integer> relatedIds = IntStream.range(0, next.getShardsCount())
@@ -95,9 +98,13 @@ if (!isEvicted(next, own.getMemberId())) {
                 .flatMap(index -> streamSourceIds(previous.getShards(index)))
                 .boxed()
                 .collect(Collectors.toSet());
-        return IntStream.concat(undoneIds, next.getMembersList().stream()
-                .mapToInt(Member::getMemberId)
-                .filter(memberId -> memberId != own.getMemberId() && !relatedIds.contains(memberId))).distinct().boxed()
+        return IntStream.concat(
+                        undoneIds,
+                        next.getMembersList().stream()
+                                .mapToInt(Member::getMemberId)
+                                .filter(memberId -> memberId != own.getMemberId() && !relatedIds.contains(memberId)))
+                .distinct()
+                .boxed()
                 .toList();
     }
 

@@ -1,8 +1,5 @@
 package io.kopra.core.node;
 
-import io.kopra.core.membership.BranchMonitor;
-import io.kopra.core.model.ProvisionalMaps;
-import io.kopra.core.model.MapConflicts;
 import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
 import io.kopra.api.RequestValidator;
@@ -24,9 +21,12 @@ import io.kopra.core.coordinator.ShardShedding;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.Network;
 import io.kopra.core.erasure.ErasureBarrier;
+import io.kopra.core.membership.BranchMonitor;
 import io.kopra.core.membership.startup.JoinRequester;
 import io.kopra.core.membership.startup.StartupCheck;
+import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.NodeSettings;
+import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
@@ -61,7 +61,7 @@ public final class Node implements CallHandler {
     private @Nullable RecoveredState recovered;
 
     private final JoinRequester joinRequester;
-private final BranchMonitor branchMonitor;
+    private final BranchMonitor branchMonitor;
 
     /** Null while the node is empty, and once its disk is verified. */
     private @Nullable StartupCheck startupCheck;
@@ -84,7 +84,7 @@ private final BranchMonitor branchMonitor;
         recovered = state;
         batches = new BatchWriter(runtime, state.lastSequence(), state.redoSequence());
         branchMonitor = new BranchMonitor(runtime);
-joinRequester = new JoinRequester(runtime, (shardMap, member) -> becomeMember(shardMap, member, true));
+        joinRequester = new JoinRequester(runtime, (shardMap, member) -> becomeMember(shardMap, member, true));
         NodeRecord nodeRecord = state.nodeRecord();
         if (nodeRecord != null) {
             if (!nodeRecord.getNodeName().equals(settings.nodeName())) {
@@ -162,9 +162,12 @@ joinRequester = new JoinRequester(runtime, (shardMap, member) -> becomeMember(sh
         } else if (startupCheck != null) {
             startupCheck.receiveFrame(frame);
         } else {
-            joinRequester.receiveFrame(frame); }
-ShardMap shardMap = getShardMap();
-if (shardMap != null) { branchMonitor.recordFrame(frame, shardMap); }
+            joinRequester.receiveFrame(frame);
+        }
+        ShardMap shardMap = getShardMap();
+        if (shardMap != null) {
+            branchMonitor.recordFrame(frame, shardMap);
+        }
     }
 
     @Override
@@ -294,7 +297,9 @@ if (shardMap != null) { branchMonitor.recordFrame(frame, shardMap); }
                 .putAllCounters(runtime.events().getCountsByName());
         ShardMap shardMap = getShardMap();
         if (shardMap != null) {
-            status.setClusterId(shardMap.getClusterId()).setShardMapVersion(shardMap.getVersion()).addAllConflictingMapAddresses(branchMonitor.listConflictingAddresses(shardMap));
+            status.setClusterId(shardMap.getClusterId())
+                    .setShardMapVersion(shardMap.getVersion())
+                    .addAllConflictingMapAddresses(branchMonitor.listConflictingAddresses(shardMap));
         }
         if (running != null && running.isDiskVerified()) {
             running.createInspector().fillStatus(status);
@@ -367,8 +372,13 @@ if (shardMap != null) { branchMonitor.recordFrame(frame, shardMap); }
      * KopraException} if the node is not running.
      */
     public void changeMembership(MembershipChange change, Consumer<@Nullable RequestError> onFinished) {
-        if (change.hasSelectMap()) { selectMap(change.getSelectMap()); onFinished.accept(null); return; }
-if (startupCheck != null && change.hasDeclareLost()) { startupCheck.skipLostMembers(change.getDeclareLost().getMemberIdsList());
+        if (change.hasSelectMap()) {
+            selectMap(change.getSelectMap());
+            onFinished.accept(null);
+            return;
+        }
+        if (startupCheck != null && change.hasDeclareLost()) {
+            startupCheck.skipLostMembers(change.getDeclareLost().getMemberIdsList());
         }
         if (!change.getForceStart()) {
             getRunningNode().getMembership().changeMembership(change, onFinished);
@@ -391,7 +401,8 @@ if (startupCheck != null && change.hasDeclareLost()) { startupCheck.skipLostMemb
             return;
         }
         if (!selected.getClusterId().equals(own.getClusterId()) || selected.getShardsCount() != own.getShardsCount()) {
-            throw new KopraException(ErrorCode.INVALID_REQUEST, "select_map is no shard map of cluster " + own.getClusterId());
+            throw new KopraException(
+                    ErrorCode.INVALID_REQUEST, "select_map is no shard map of cluster " + own.getClusterId());
         }
         if (MapConflicts.haveConflict(own, selected)) {
             ShardMap next = ProvisionalMaps.supersedeMap(selected, own);

@@ -1,6 +1,5 @@
 package io.kopra.core.node;
 
-import io.kopra.core.model.MapConflicts;
 import com.google.common.collect.Lists;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Response;
@@ -22,7 +21,7 @@ import io.kopra.core.membership.startup.JumpRequester;
 import io.kopra.core.membership.startup.RollbackGuard;
 import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.membership.startup.StartupCheck;
-import io.kopra.core.model.ProvisionalMaps;
+import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
@@ -300,7 +299,8 @@ final class RunningNode implements Membership.Host {
                 .setSenderRunId(runId)
                 .setSenderAddress(runtime.settings().address())
                 .setSyncedSequence(batches.getSyncedVoteSequence())
-                .setShardMapVersion(getShardMap().getVersion()).setShardMapBranchId(getShardMap().getBranchId());
+                .setShardMapVersion(getShardMap().getVersion())
+                .setShardMapBranchId(getShardMap().getBranchId());
     }
 
     void receiveFrame(Frame frame) {
@@ -320,8 +320,9 @@ final class RunningNode implements Membership.Host {
                 adoptShardMap(selected);
             }
         }
-        if (frame.getShardMapVersion() != getShardMap().getVersion() || frame.getShardMapBranchId() != getShardMap().getBranchId()) {
-messenger.exchangeShardMaps(frame);
+        if (frame.getShardMapVersion() != getShardMap().getVersion()
+                || frame.getShardMapBranchId() != getShardMap().getBranchId()) {
+            messenger.exchangeShardMaps(frame);
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {
             if (message.hasHandshake()) {
@@ -367,7 +368,7 @@ messenger.exchangeShardMaps(frame);
 
     private void receiveHandshake(Frame frame, Handshake handshake) {
         // Another branch may have given the member id to a different node.
-if (handshake.hasAdmissionRequest() && !AttachedMaps.isFromOtherBranch(frame, getShardMap())) {
+        if (handshake.hasAdmissionRequest() && !AttachedMaps.isFromOtherBranch(frame, getShardMap())) {
             membership.handleAdmissionRequest(handshake.getAdmissionRequest());
         } else if (handshake.hasEpochRequest()) {
             membership.handleEpochRequest(handshake.getEpochRequest());

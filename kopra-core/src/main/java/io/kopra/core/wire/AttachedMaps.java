@@ -1,7 +1,7 @@
 package io.kopra.core.wire;
 
-import io.kopra.core.model.MapBranches;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Frame;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ public final class AttachedMaps {
     /** Returns null, and decodes nothing, unless {@code frame} has a map that is newer than {@code knownMap} or from another branch. */
     public static @Nullable ShardMap findUnknownMap(Frame frame, ShardMap knownMap) {
         return frame.hasShardMap() && !isFromAncestor(frame, knownMap)
-? StoredMessages.parseMessage(ShardMap.parser(), frame.getShardMap())
+                ? StoredMessages.parseMessage(ShardMap.parser(), frame.getShardMap())
                 : null;
     }
 }

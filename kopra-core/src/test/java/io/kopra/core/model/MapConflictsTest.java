@@ -36,7 +36,8 @@ class MapConflictsTest {
                 ShardMap received = maps.get(random.nextInt(maps.size()));
                 ShardMap selected = MapConflicts.selectMap(maps.get(index), received);
                 assertThat(selected).isEqualTo(MapConflicts.selectMap(received, maps.get(index)));
-                assertThat(selected.getVersion()).isGreaterThanOrEqualTo(maps.set(index, selected).getVersion());
+                assertThat(selected.getVersion())
+                        .isGreaterThanOrEqualTo(maps.set(index, selected).getVersion());
             }
             assertThat(maps).as("seed=%d", seed).containsOnly(maps.getFirst());
         }
@@ -74,6 +75,7 @@ class MapConflictsTest {
     }
 
     private static ShardMap selectActiveMap(ShardMap own, ShardMap active, int memberId) {
-        return MapConflicts.selectActiveMap(own, active, NodeRecord.newBuilder().setMemberId(memberId).build());
+        return MapConflicts.selectActiveMap(
+                own, active, NodeRecord.newBuilder().setMemberId(memberId).build());
     }
 }

@@ -50,7 +50,7 @@ class ProvisionalMapsTest {
         ShardMap confirmed = ProvisionalMaps.markConfirmed(JUMPED_MAP);
 
         assertThat(MapConflicts.selectMap(createMap(7, 1), confirmed)).isEqualTo(confirmed);
-assertThat(MapConflicts.haveConflict(createMap(7, 2), confirmed)).isTrue();
+        assertThat(MapConflicts.haveConflict(createMap(7, 2), confirmed)).isTrue();
     }
 
     @Test

@@ -47,7 +47,9 @@ class MapConflictScenarioTest {
         script.commitWrites(A, groupIds, 1);
         script.runFor(2 * LEASE_NANOS);
         List<Runnable> restarts = killMachines(systemMachines);
-        backups = systemMachines.stream().map(machine -> machine.getData().createBackup()).toList();
+        backups = systemMachines.stream()
+                .map(machine -> machine.getData().createBackup())
+                .toList();
         restarts.forEach(Runnable::run);
         script.runFor(2 * LEASE_NANOS);
     }
@@ -69,14 +71,18 @@ class MapConflictScenarioTest {
         replaceNode(otherMachines.get(A));
         List<Member> expectedMembers = fetchMap(systemMachines.get(B)).getMembersList();
         List<Integer> expectedIds = listMemberIds(List.of(systemMachines.get(A), otherMachines.get(C)));
-        script.commitWrites(B, groupIds.stream().filter(id -> !isOnOtherMachines(id)).toList(), 1);
+        script.commitWrites(
+                B, groupIds.stream().filter(id -> !isOnOtherMachines(id)).toList(), 1);
 
         restartMinority.run();
         script.runFor(60 * LEASE_NANOS);
 
         ShardMap shardMap = fetchMap(systemMachines.get(B));
-        assertThat(shardMap.getMembersList()).extracting(Member::getNodeName).contains(expectedMembers.getLast().getNodeName());
-        assertThat(listMemberIds(List.of(systemMachines.get(A), otherMachines.get(C)))).isEqualTo(expectedIds);
+        assertThat(shardMap.getMembersList())
+                .extracting(Member::getNodeName)
+                .contains(expectedMembers.getLast().getNodeName());
+        assertThat(listMemberIds(List.of(systemMachines.get(A), otherMachines.get(C))))
+                .isEqualTo(expectedIds);
         assertThat(fetchMap(otherMachines.get(C))).isEqualTo(shardMap);
         assertThat(ShardMaps.isConverged(shardMap)).isTrue();
         assertThat(groupIds).allMatch(id -> script.readCount(id, B) == (isOnOtherMachines(id) ? 1 : 2));
@@ -86,7 +92,8 @@ class MapConflictScenarioTest {
     @ValueSource(longs = {0, DAY_MILLIS})
     void replacementsOfALostBranchKeepTheirDataUntilAnOperatorSelectsAMap(long clockErrorMillis) {
         rebootSystemMachines(clockErrorMillis);
-        List<Machine> replacements = otherMachines.stream().map(this::replaceNode).toList();
+        List<Machine> replacements =
+                otherMachines.stream().map(this::replaceNode).toList();
         List<Integer> expectedIds = listMemberIds(replacements);
         var _ = killMachines(otherMachines);
         List<Runnable> restarts = killMachines(replacements);
@@ -98,21 +105,24 @@ class MapConflictScenarioTest {
         script.runFor(40 * LEASE_NANOS);
 
         assertThat(listMemberIds(replacements)).isEqualTo(expectedIds);
-        //NEW
+        // NEW
         assertThat(getStatus(systemMachines.get(A)).getConflictingMapAddressesList())
                 .contains(replacements.getFirst().createMember().getAddress());
 
-        MembershipChange.Builder selection = MembershipChange.newBuilder().setSelectMap(fetchMap(replacements.getFirst()));
+        MembershipChange.Builder selection =
+                MembershipChange.newBuilder().setSelectMap(fetchMap(replacements.getFirst()));
         for (int site : List.of(A, C)) {
-            assertThat(script.changeMembership(getIndex(systemMachines.get(site)), selection)).isNull();
+            assertThat(script.changeMembership(getIndex(systemMachines.get(site)), selection))
+                    .isNull();
         }
         systemMachines.get(B).getData().wipeDisks().run();
         restartSkippedMachine.run();
         script.awaitSettledMembers();
 
         assertThat(groupIds).allMatch(id -> script.readCount(id, A) == 1);
-        assertThat(getStatus(systemMachines.get(A)).getConflictingMapAddressesList()).isEmpty();
-        //END
+        assertThat(getStatus(systemMachines.get(A)).getConflictingMapAddressesList())
+                .isEmpty();
+        // END
     }
 
     private boolean isOnOtherMachines(String groupId) {
@@ -150,7 +160,8 @@ class MapConflictScenarioTest {
                 .setNodeName(replaced.getName())
                 .setNewNodeName(replacement.getName())
                 .setNewAddress(replacement.createMember().getAddress());
-        assertThat(script.changeMembership(getIndex(systemMachines.get(B)), change)).isNull();
+        assertThat(script.changeMembership(getIndex(systemMachines.get(B)), change))
+                .isNull();
         script.runFor(30 * LEASE_NANOS);
         return replacement;
     }

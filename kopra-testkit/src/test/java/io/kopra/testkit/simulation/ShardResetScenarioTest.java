@@ -31,10 +31,13 @@ class ShardResetScenarioTest {
         script.cluster.getMachines().stream().map(Machine::cutPower).toList().forEach(Runnable::run);
         script.runFor(10 * LEASE_NANOS);
         assertThat(readResetToken()).isZero();
-        long generation = script.cluster.getMembership().getLatestMap().getShards(0).getGeneration();
+        long generation =
+                script.cluster.getMembership().getLatestMap().getShards(0).getGeneration();
         assertThat(generation).isNotZero();
 
-        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setDeclareRollback(true))).isNull(); script.awaitSettledMembers();
+        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setDeclareRollback(true)))
+                .isNull();
+        script.awaitSettledMembers();
 
         assertThat(readResetToken()).isNotZero();
         assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
@@ -66,6 +69,8 @@ class ShardResetScenarioTest {
     }
 
     private long readResetToken() {
-        return script.awaitSuccesses(List.of(script.execute(A, script.createRead(GROUP_ID)))).getFirst().getResetToken();
+        return script.awaitSuccesses(List.of(script.execute(A, script.createRead(GROUP_ID))))
+                .getFirst()
+                .getResetToken();
     }
 }

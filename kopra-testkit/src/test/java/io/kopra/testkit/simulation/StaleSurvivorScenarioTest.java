@@ -25,8 +25,8 @@ class StaleSurvivorScenarioTest {
     private static final int SUCCESSOR_INDEX = 3;
 
     private final ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(1, 1, 1));
-    private final MembershipChange.Builder recovery =
-            MembershipChange.newBuilder().setDeclareLost(LostMembers.newBuilder().addAllMemberIds(List.of(2, 3)));
+    private final MembershipChange.Builder recovery = MembershipChange.newBuilder()
+            .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(List.of(2, 3)));
 
     @ParameterizedTest
     @CsvSource({"true, false", "true, true", "false, false", "false, true"})
@@ -42,9 +42,12 @@ class StaleSurvivorScenarioTest {
         script.runUntil(() -> script.getMachine(A).getStatus() != null);
         assertThat(script.changeMembership(A, recovery)).isNotNull();
         script.runUntil(() -> script.getMachine(A).getStatus() != null
-                && (getStatus(A).getState() != NodeState.STARTING || getStatus(A).getShardMapVersion() != 1));
+                && (getStatus(A).getState() != NodeState.STARTING
+                        || getStatus(A).getShardMapVersion() != 1));
 
-        assertThat(getStatus(A).getShardMapVersion()).as("the map version of a1").isNotEqualTo(1);
+        assertThat(getStatus(A).getShardMapVersion())
+                .as("the map version of a1")
+                .isNotEqualTo(1);
     }
 
     @Test
@@ -60,9 +63,11 @@ class StaleSurvivorScenarioTest {
         restartSuccessor.run();
         script.runFor(10 * LEASE_NANOS);
 
-        assertThat(getStatus(B).getConflictingMapAddressesList()).containsExactly(getStatus(SUCCESSOR_INDEX).getAddress());
+        assertThat(getStatus(B).getConflictingMapAddressesList())
+                .containsExactly(getStatus(SUCCESSOR_INDEX).getAddress());
         MembershipChange.Builder selection = MembershipChange.newBuilder();
-        script.getMachine(SUCCESSOR_INDEX).runOnNode(node -> selection.setSelectMap(Objects.requireNonNull(node.getShardMap())));
+        script.getMachine(SUCCESSOR_INDEX)
+                .runOnNode(node -> selection.setSelectMap(Objects.requireNonNull(node.getShardMap())));
         script.runUntil(selection::hasSelectMap);
         for (int site : List.of(A, B, C)) {
             script.getMachine(site).getData().allowLossReport();
@@ -90,10 +95,12 @@ class StaleSurvivorScenarioTest {
         script.getMachine(A).getData().allowLossReport();
         Runnable restart = script.getMachine(A).killProcess();
         Machine successor = script.cluster.addMachine(A);
-        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setAdd(successor.createMember()))).isNull();
+        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setAdd(successor.createMember())))
+                .isNull();
         script.runFor(10 * LEASE_NANOS);
         MembershipChange.Builder change = MembershipChange.newBuilder();
-        assertThat(script.changeMembership(B, isReplaced ? change.setDecommission("a1") : change.setDrain("a1"))).isNull();
+        assertThat(script.changeMembership(B, isReplaced ? change.setDecommission("a1") : change.setDrain("a1")))
+                .isNull();
         script.runFor(20 * LEASE_NANOS);
         script.commitWrite(B);
         script.runFor(2 * LEASE_NANOS);
@@ -102,7 +109,9 @@ class StaleSurvivorScenarioTest {
 
     private List<Runnable> loseMajority() {
         script.cluster.removeObserver(script.testbed.checker());
-        return Stream.of(B, C).map(site -> script.getMachine(site).getData().wipeDisks()).toList();
+        return Stream.of(B, C)
+                .map(site -> script.getMachine(site).getData().wipeDisks())
+                .toList();
     }
 
     private NodeStatus getStatus(int machineIndex) {

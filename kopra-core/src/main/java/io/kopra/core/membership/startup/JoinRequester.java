@@ -73,7 +73,8 @@ public final class JoinRequester {
             applyAfterNanos = nowNanos + INIT_WAIT_LEASES * runtime.intervals().leaseNanos();
         }
         ShardMap received = AttachedMaps.findUnknownMap(frame, shardMap);
-if (received != null && (received.getVersion() > shardMap.getVersion() || frame.getIsMapActive())) { shardMap = received;
+        if (received != null && (received.getVersion() > shardMap.getVersion() || frame.getIsMapActive())) {
+            shardMap = received;
             nextRequestNanos = 0;
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {

@@ -1,6 +1,5 @@
 package io.kopra.core.membership.startup;
 
-import io.kopra.core.wire.AttachedMaps;
 import io.kopra.core.cluster.DirectSender;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
@@ -16,6 +15,7 @@ import io.kopra.core.proto.ProgressQuery;
 import io.kopra.core.proto.ProgressReport;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.wire.AttachedMaps;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -112,7 +112,9 @@ public final class RollbackGuard {
                     || ShardRecords.isLossReportIgnored(
                             topology.getShardMap(), nodeRecord, frame.getSenderMemberId(), frame.getShardMapVersion());
             // The sender repeats its report once both have one branch, in which a member id names one node.
-if (!isEvicted && !AttachedMaps.isFromOtherBranch(frame, topology.getShardMap()) && (isFromAdmittedRun(frame) || answersOwnQuery(report))) {
+            if (!isEvicted
+                    && !AttachedMaps.isFromOtherBranch(frame, topology.getShardMap())
+                    && (isFromAdmittedRun(frame) || answersOwnQuery(report))) {
                 reportLoss(loss);
             }
         } else if (report.getRecord().getMemberId() == nodeRecord.getMemberId()) {

@@ -1,10 +1,10 @@
 package io.kopra.core.membership.startup;
 
-import io.kopra.core.model.MapBranches;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.SyncWatermark;
+import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.PeerRecord;
@@ -101,12 +101,14 @@ public final class Runs {
             NodeRecord own, ShardMap previous, ShardMap next, Map<Integer, Long> copiedJoinEpochs) {
         int memberId = own.getMemberId();
         if (MapBranches.streamUndoneMemberIds(previous, next).anyMatch(undoneId -> undoneId == memberId)) {
-            return "Shard map version %d is from a branch that has never added member %d".formatted(next.getVersion(), memberId);
+            return "Shard map version %d is from a branch that has never added member %d"
+                    .formatted(next.getVersion(), memberId);
         }
         if (ShardRecords.findMemberById(next, memberId) == null) {
-            return "Member %d was replaced or decommissioned: shard map version %d does not contain it".formatted(memberId, next.getVersion());
+            return "Member %d was replaced or decommissioned: shard map version %d does not contain it"
+                    .formatted(memberId, next.getVersion());
         }
-for (int shard = 0; shard < next.getShardsCount(); shard++) {
+        for (int shard = 0; shard < next.getShardsCount(); shard++) {
             Shard before = previous.getShards(shard);
             if (hasJoined(own, before, next.getShards(shard))
                     && !ShardRecords.hasCopied(before, own, copiedJoinEpochs.get(shard))) {
@@ -137,7 +139,8 @@ for (int shard = 0; shard < next.getShardsCount(); shard++) {
         return member != null
                 && !member.getIsAbandoned()
                 && !member.getKeepsRecoveredData()
-                && next.getLastMemberId() >= previous.getLastMemberId() && MapBranches.descendsFrom(next, previous)
+                && next.getLastMemberId() >= previous.getLastMemberId()
+                && MapBranches.descendsFrom(next, previous)
                 && ShardRecords.findMember(
                                 next,
                                 other -> other.getMemberId() == member.getMemberId()

@@ -1,6 +1,5 @@
 package io.kopra.core.membership.startup;
 
-import io.kopra.core.model.MapConflicts;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
@@ -9,7 +8,7 @@ import io.kopra.core.cluster.DirectSender;
 import io.kopra.core.environment.SyncWatermark;
 import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.MapBranches;
-import io.kopra.core.model.ProvisionalMaps;
+import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.EpochRequest;
 import io.kopra.core.proto.FallbackState;
@@ -49,7 +48,7 @@ public final class StartupCheck {
     /** Connections are still being opened, and frames are dropped meanwhile, so the first queries repeat quickly. */
     private static final int FAST_QUERY_COUNT = 50;
 
-private static final int SUCCESSOR_WAIT_LEASES = 3;
+    private static final int SUCCESSOR_WAIT_LEASES = 3;
 
     private final NodeRuntime runtime;
     private final ShardMap diskShardMap;
@@ -210,7 +209,8 @@ private static final int SUCCESSOR_WAIT_LEASES = 3;
 
     /** Stops waiting for members that an operator declares lost, once a successor has had time to announce a later map. */
     public void skipLostMembers(List<Integer> memberIds) {
-        long delayNanos = startNanos + SUCCESSOR_WAIT_LEASES * runtime.intervals().leaseNanos() - runtime.getNowNanos();
+        long delayNanos =
+                startNanos + SUCCESSOR_WAIT_LEASES * runtime.intervals().leaseNanos() - runtime.getNowNanos();
         runtime.timers().scheduleAfter(Math.max(0, delayNanos), () -> skipMembers(memberIds));
     }
 
@@ -276,12 +276,13 @@ private static final int SUCCESSOR_WAIT_LEASES = 3;
         }
         ShardMap received = AttachedMaps.findUnknownMap(frame, shardMap);
         if (received != null && !isFinished) {
-            adoptShardMap(frame.getIsMapActive()
-                    ? MapConflicts.selectActiveMap(shardMap, received, nodeRecord)
-                    : MapConflicts.selectMap(shardMap, received));
+            adoptShardMap(
+                    frame.getIsMapActive()
+                            ? MapConflicts.selectActiveMap(shardMap, received, nodeRecord)
+                            : MapConflicts.selectMap(shardMap, received));
         }
         boolean hasConflict = received != null && MapConflicts.haveConflict(shardMap, received);
-if (frame.getShardMapVersion() > shardMap.getVersion()
+        if (frame.getShardMapVersion() > shardMap.getVersion()
                 && frame.getSenderMemberId() != ShardRecords.NO_MEMBER
                 && !isFinished
                 && runtime.getNowNanos() >= nextMapRequestNanos) {
@@ -413,7 +414,7 @@ if (frame.getShardMapVersion() > shardMap.getVersion()
         }
         if (lacksMajority()) {
             ShardRecords.listFormerVoterAddresses(shardMap, getMemberId()).forEach(this::requestShardMap);
-// All peers may have been replaced, and no member with a majority contacts a node that was removed.
+            // All peers may have been replaced, and no member with a majority contacts a node that was removed.
             Member polled = shardMap.getMembers(Math.floorMod(polledMemberCount++, shardMap.getMembersCount()));
             if (polled.getMemberId() != getMemberId() && !listPeers().contains(polled)) {
                 requestShardMap(polled.getAddress());

@@ -346,7 +346,7 @@ class BackupRestoreTest {
         commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 1));
         List<Row> expectedRows = readRows("mailbox");
         cluster.runBackupCommand(0, "create", file);
-        long position = commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 2));
+        commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 2));
         try (AdminClient admin = cluster.openAdminClient();
                 Repository repository = BackupFiles.openFile(Path.of(file), _ -> true, _ -> {})) {
             ShardMap shardMap = ShardMapReader.fetchShardMap(admin, TIMEOUT);

@@ -55,7 +55,7 @@ final class OperatorChanges {
             case DECLARE_ROLLBACK ->
                 IntStream.range(0, shardMap.getShardsCount())
                         .forEach(index -> changes.editor.startGeneration(index, token, true));
-            case FORCE_START -> {}
+            case FORCE_START, SELECT_MAP -> {}
             case BACKUP -> {
                 return BackupChanges.applyChange(shardMap, change.getBackup());
             }

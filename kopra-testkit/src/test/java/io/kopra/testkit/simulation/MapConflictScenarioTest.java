@@ -37,7 +37,6 @@ class MapConflictScenarioTest {
     MapConflictScenarioTest() {
         script.cluster.startNodes();
         script.runFor(LEASE_NANOS);
-        script.cluster.removeObserver(script.testbed.checker());
         systemMachines = Stream.of(A, B, C)
                 .map(site -> script.cluster.findVoter(ShardRecords.SYSTEM_GROUP_ID, site))
                 .toList();

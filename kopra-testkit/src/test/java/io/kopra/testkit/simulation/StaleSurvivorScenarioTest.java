@@ -108,7 +108,6 @@ class StaleSurvivorScenarioTest {
     }
 
     private List<Runnable> loseMajority() {
-        script.cluster.removeObserver(script.testbed.checker());
         return Stream.of(B, C)
                 .map(site -> script.getMachine(site).getData().wipeDisks())
                 .toList();

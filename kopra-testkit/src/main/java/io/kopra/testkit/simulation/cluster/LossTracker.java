@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Derives each {@link PermittedLoss} from the injected disk faults and the operator's commands. No node can cause one. */
 final class LossTracker {
@@ -35,6 +36,8 @@ final class LossTracker {
                     permitLoss(Cause.FORCED_START, shard, record, listMajorities(record, data.getMemberId()));
                 }
             });
+        } else if (change.hasDeclareRollback()) {
+            IntStream.range(0, data.getShardMap().getShardsCount()).forEach(cluster.getObserver()::onResetRequested);
         } else if (change.hasDeclareLost()) {
             Set<Integer> lostIds = Set.copyOf(change.getDeclareLost().getMemberIdsList());
             declaredLostIds.addAll(lostIds);

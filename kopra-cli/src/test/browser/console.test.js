@@ -1,6 +1,7 @@
 /** Tests the console in Chromium against five sites. The tests share one page, and run in order. */
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { rm } from "node:fs/promises";
 import { get } from "node:http";
@@ -241,10 +242,13 @@ describe("console", () => {
     await waitForText("#health", "Healthy");
   });
 
-  test("refuses writes, foreign host names and inline markup", async () => {
+  test("refuses writes, wrong tokens, foreign host names and inline markup", async () => {
     assert.equal(await fetchStatusCode("localhost:8080"), 200);
     assert.equal(await fetchStatusCode("localhost.example"), 403);
     assert.equal((await fetch(`${consoleUrl}api/state`, { method: "POST" })).status, 405);
+    for (const path of ["/", "/api/state", `/${randomUUID()}/api/state`]) {
+      assert.equal((await fetch(new URL(path, consoleUrl))).status, 403);
+    }
     assert.equal((await fetch(`${consoleUrl}ConsoleServer.class`)).status, 404);
     await assert.rejects(page.evaluate(() => document.body.insertAdjacentHTML("beforeend", "<b></b>")), /TrustedHTML/);
   });

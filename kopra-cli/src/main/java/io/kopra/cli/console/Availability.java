@@ -43,8 +43,9 @@ record Availability(
         }
     }
 
-    static Availability assessCluster(ShardMap shardMap, List<NodeSummary> nodes) {
-        Map<String, VoterState> statesByNode = classifyNodes(nodes, findJoiningMemberIds(shardMap));
+    /** {@code recentlyLiveNames} have answered so lately that their peers cannot yet have noticed a failure. */
+    static Availability assessCluster(ShardMap shardMap, List<NodeSummary> nodes, Set<String> recentlyLiveNames) {
+        Map<String, VoterState> statesByNode = classifyNodes(nodes, findJoiningMemberIds(shardMap), recentlyLiveNames);
         Map<Integer, VoterState> statesById = new HashMap<>();
         nodes.forEach(
                 node -> statesById.put(node.memberId(), statesByNode.getOrDefault(node.name(), VoterState.UNKNOWN)));
@@ -99,7 +100,8 @@ record Availability(
         return memberIds;
     }
 
-    private static Map<String, VoterState> classifyNodes(List<NodeSummary> nodes, Set<Integer> joiningMemberIds) {
+    private static Map<String, VoterState> classifyNodes(
+            List<NodeSummary> nodes, Set<Integer> joiningMemberIds, Set<String> recentlyLiveNames) {
         Map<String, VoterState> states = new TreeMap<>();
         for (NodeSummary node : nodes) {
             VoterState votingState =
@@ -107,9 +109,10 @@ record Availability(
             VoterState ownState = node.isVoting() ? votingState : VoterState.NOT_VOTING;
             states.merge(node.name(), node.isLive() ? ownState : VoterState.UNKNOWN, Comparators::max);
             for (NodeSummary.Peer peer : node.peers()) {
-                if (!peer.isSuspected()) {
+                // A node that has just started suspects no peer, and has a round trip only for those that have replied.
+                if (!peer.isSuspected() && peer.roundTripMs() > 0 && !recentlyLiveNames.contains(peer.name())) {
                     states.merge(peer.name(), VoterState.REPORTED_VOTING, Comparators::max);
-                } else if (node.isVoting()) {
+                } else if (peer.isSuspected() && node.isVoting()) {
                     states.merge(peer.name(), VoterState.SUSPECTED, Comparators::max);
                 }
             }

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URL;
 import java.net.URLDecoder;
+import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
@@ -46,11 +48,14 @@ final class ConsoleHandler implements HttpHandler {
     private static final int MAX_CONCURRENT_LOOKUPS = 8;
 
     private final ClusterPoller poller;
+    private final String pathPrefix;
     private final Semaphore lookupPermits = new Semaphore(MAX_CONCURRENT_LOOKUPS);
 
     private record Reply(int statusCode, String contentType, String body) {}
 
-    ConsoleHandler(ClusterPoller poller) {
+    /** {@code pathPrefix} starts and ends with a slash. It is secret, since every user of the machine can connect to loopback. */
+    ConsoleHandler(ClusterPoller poller, String pathPrefix) {
+        this.pathPrefix = pathPrefix;
         this.poller = poller;
     }
 
@@ -75,7 +80,14 @@ final class ConsoleHandler implements HttpHandler {
             exchange.getResponseHeaders().set("Allow", "GET");
             return createErrorReply(HttpURLConnection.HTTP_BAD_METHOD, "The console is read-only: use GET");
         }
-        String path = exchange.getRequestURI().getRawPath();
+        String fullPath = exchange.getRequestURI().getRawPath();
+        if (!MessageDigest.isEqual(
+                pathPrefix.getBytes(UTF_8), Arrays.copyOf(fullPath.getBytes(UTF_8), pathPrefix.length()))) {
+            return createErrorReply(
+                    HttpURLConnection.HTTP_FORBIDDEN,
+                    "The path lacks the access token: open the address that `kopra console` has printed");
+        }
+        String path = fullPath.substring(pathPrefix.length() - 1);
         try {
             return switch (path) {
                 case "/api/state" -> {

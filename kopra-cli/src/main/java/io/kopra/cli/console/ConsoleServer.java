@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +22,11 @@ public final class ConsoleServer implements AutoCloseable {
     private static final String LOOPBACK_ADDRESS = "127.0.0.1";
 
     private final Closer resources;
-    private final int port;
+    private final URI uri;
 
-    private ConsoleServer(Closer resources, int port) {
+    private ConsoleServer(Closer resources, URI uri) {
         this.resources = resources;
-        this.port = port;
+        this.uri = uri;
     }
 
     /**
@@ -46,10 +47,14 @@ public final class ConsoleServer implements AutoCloseable {
             resources.register(executor::close);
             HttpServer server = port == null ? bindDefaultPort() : bindServer(port);
             resources.register(() -> server.stop(0));
-            server.createContext("/", new ConsoleHandler(poller));
+            String pathPrefix = "/" + UUID.randomUUID() + "/";
+            server.createContext("/", new ConsoleHandler(poller, pathPrefix));
             server.setExecutor(executor);
             server.start();
-            return new ConsoleServer(resources, server.getAddress().getPort());
+            return new ConsoleServer(
+                    resources,
+                    URI.create("http://%s:%s%s"
+                            .formatted(LOOPBACK_ADDRESS, server.getAddress().getPort(), pathPrefix)));
         } catch (IOException | InterruptedException | RuntimeException e) {
             resources.close();
             throw e;
@@ -57,7 +62,7 @@ public final class ConsoleServer implements AutoCloseable {
     }
 
     public URI getUri() {
-        return URI.create("http://%s:%s/".formatted(LOOPBACK_ADDRESS, port));
+        return uri;
     }
 
     @Override

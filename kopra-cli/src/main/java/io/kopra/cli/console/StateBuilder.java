@@ -25,7 +25,11 @@ final class StateBuilder {
     /** The catch-up rate is the mean of this many samples. */
     private static final int CATCH_UP_SAMPLES = 10;
 
+    /** Twice the time in which a node suspects a silent peer, at the default lease duration. */
+    private static final long PEER_REPORT_DELAY_MS = 3_000;
+
     private final String viewpointSite;
+    private final Map<String, Long> recentAnswerTimesMs = new HashMap<>();
     private final List<Sample> history = new ArrayList<>();
     private Map<ProcessId, NodeStatus> previousStatuses = Map.of();
     private long previousTimeMs;
@@ -41,8 +45,11 @@ final class StateBuilder {
     /** {@code timeMs} is when the statuses were requested, and increases with each call. */
     ConsoleState addStatuses(NodeStatuses statuses, long timeMs) {
         ClusterStatus cluster = statuses.summarizeCluster();
-        Availability availability = Availability.assessCluster(statuses.shardMap(), cluster.nodes());
         List<NodeStatus> answers = statuses.listAnswers();
+        answers.forEach(status -> recentAnswerTimesMs.put(status.getNodeName(), timeMs));
+        recentAnswerTimesMs.values().removeIf(answerTimeMs -> timeMs - answerTimeMs > PEER_REPORT_DELAY_MS);
+        Availability availability =
+                Availability.assessCluster(statuses.shardMap(), cluster.nodes(), recentAnswerTimesMs.keySet());
         Map<ProcessId, NodeStatus> currentStatuses = new HashMap<>();
         List<StatusPair> pairs = new ArrayList<>();
         for (NodeStatus status : answers) {

@@ -18,6 +18,7 @@ import io.kopra.core.membership.ShardMaps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class StateBuilderTest {
@@ -132,6 +133,25 @@ class StateBuilderTest {
     }
 
     @Test
+    void ignoresAReportAboutAPeerThatHasNeverReplied() {
+        answeringCount = 1;
+        nodes.get(0).getPeersBuilder(1).clearRoundTripMicros();
+
+        assertThat(addStatuses().availability().statesByNode())
+                .containsEntry("b1", VoterState.REPORTED_VOTING)
+                .containsEntry("c1", VoterState.UNKNOWN);
+    }
+
+    @Test
+    void ignoresPeersReportsUntilTheyCanHaveNoticedAFailure() {
+        addStatuses();
+        answeringCount = 1;
+
+        assertThat(addStatuses().availability().unknownShardCount()).isEqualTo(4);
+        assertThat(addStatuses().availability().unknownShardCount()).isZero();
+    }
+
+    @Test
     void reportsRefusedWritesOnlyIfNoUnknownNodeCouldMakeAMajority() {
         answeringCount = 2;
         nodes.forEach(node -> node.setIsWalStalled(true));
@@ -183,7 +203,7 @@ class StateBuilderTest {
         shardMap.getShardsBuilder(0).setJoiningSites(1 << 2);
 
         assertThat(Availability.assessCluster(
-                                shardMap.build(), addStatuses().cluster().nodes())
+                                shardMap.build(), addStatuses().cluster().nodes(), Set.of())
                         .statesByNode())
                 .containsEntry("b1", VoterState.VOTING)
                 .containsEntry("c1", VoterState.COPYING);

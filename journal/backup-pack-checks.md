@@ -23,7 +23,7 @@ A group counted as unchanged if its log had the length that the base recorded. P
 named the losses: the base's cut had to be among the map's last 256, and the shards' recovery counts had to be equal. Neither saw a
 rollback of one shard's majority under an intact map.
 
-`GroupEntry` now has the [history id](history-ids.md) of the copied rows, and a listing has each group's current one. Both rules are
+`GroupEntry` now has the history id of the copied rows, and a listing has each group's current one. Both rules are
 gone, so a recovery or a rollback costs only the groups that differ. The id comes from the current read that precedes the copy, and not
 from the listing, which after a fork could describe another replica than the copied one.
 

@@ -169,7 +169,7 @@ public final class BackupCreator {
         return previous;
     }
 
-    /** Deletes the old values that ended backups have left. Throws if a backup keeps them from being deleted. */
+    /** Deletes the old values that ended backups have left. Throws if a backup or a restore keeps any. */
     public static void releaseEndedBackups(
             ClusterControl control, KopraClient client, Consumer<String> progressPrinter) {
         BackupState state = control.fetchCurrentMap().getBackup();
@@ -182,6 +182,7 @@ public final class BackupCreator {
                     "UNAVAILABLE",
                     "A backup keeps the old values of rows; wait until it ends, or run `kopra backup cancel`");
         }
+        new StagedRestores(control).checkNoRowsAreStaged();
     }
 
     private static void releaseBeforeImages(

@@ -12,6 +12,7 @@ import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Writes;
 import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.client.ClientOptions;
@@ -85,6 +86,13 @@ public record GroupClient(KopraClient client, Duration timeout, IntConsumer byte
             }
             return outcome.requireCommitted();
         });
+    }
+
+    public void discardStagedRows(String groupId) {
+        executeCommit(
+                groupId,
+                CommitRequest.newBuilder()
+                        .setRestoreChunk(RestoreChunk.newBuilder().setDiscardsStagedRows(true)));
     }
 
     /** A resend appends an entry although it writes nothing. The client sends an id of its caller as a resend. */

@@ -8,6 +8,7 @@ import io.kopra.api.proto.BackupState;
 import io.kopra.backup.BackupCreator;
 import io.kopra.backup.BackupVerifier;
 import io.kopra.backup.ClusterControl;
+import io.kopra.backup.StagedRestores;
 import io.kopra.backup.TaskRunner;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.BackupDeleter;
@@ -244,10 +245,22 @@ public final class BackupCommand {
                 ClusterControl control = BackupOptions.createControl(admin, connection.getTimeout());
                 BackupState cancelled = BackupCreator.cancelRuns(control, client, terminal::printProgress);
                 boolean hadBackup = cancelled.getCutEpoch() != 0;
-                String text = hadBackup ? "Cancelled the backup" : "No backup or restore was running";
+                int discardedCount = new StagedRestores(control).discardStagedRows(client);
+                String text = hadBackup ? "Cancelled the backup" : "No backup or restore of the cluster was running";
+                if (cancelled.getIsRestoring()) {
+                    text = "Cancelled the restore. Only some groups may be restored";
+                }
                 return CommandResult.createSuccess(
-                        Map.of("cancelled_backup", hadBackup, "cancelled_restore", cancelled.getIsRestoring()),
-                        cancelled.getIsRestoring() ? "Cancelled the restore. Only some groups may be restored" : text);
+                        Map.of(
+                                "cancelled_backup",
+                                hadBackup,
+                                "cancelled_restore",
+                                cancelled.getIsRestoring(),
+                                "discarded_group_count",
+                                discardedCount),
+                        discardedCount == 0
+                                ? text
+                                : "%s. Deleted the staged rows of %,d groups".formatted(text, discardedCount));
             }
         }
     }

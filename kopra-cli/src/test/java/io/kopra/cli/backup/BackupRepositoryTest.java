@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Throwables;
 import com.google.common.reflect.Reflection;
 import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
@@ -19,12 +20,14 @@ import io.kopra.api.Mutations;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.BackupTask;
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.PartitionIndex;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.RepositoryLocation;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Writes;
 import io.kopra.backup.BackupCreator;
@@ -48,7 +51,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
@@ -592,6 +597,53 @@ class BackupRepositoryTest {
         cluster.eraseDeletedData(0);
 
         assertThat(listGroupsWithBeforeImages()).isEmpty();
+    }
+
+    @Test
+    void erasureFailsUntilCancelDiscardsTheRowsOfAnAbandonedRestore() throws IOException {
+        byte[] value = new byte[200];
+        new Random(1).nextBytes(value);
+        ByteString stagedValue = ByteString.copyFrom(value);
+        CommitRequest.Builder commit = CommitRequest.newBuilder();
+        commit.getRestoreChunkBuilder()
+                .setRestoreId(1)
+                .addRowsBuilder()
+                .setKey(encodeText("note"))
+                .setValue(stagedValue);
+        var staged = client.executeCommit("account1", commit.build(), TIMEOUT).requireCommitted();
+        List<Row> expectedRows = readRows("account1");
+        assertThat(cluster.eraseDeletedData(1).toString()).contains("account1", "kopra backup cancel");
+        assertThat(isStoredOnNode(stagedValue)).isTrue();
+
+        assertThat(cluster.runBackupCommand(0, "cancel")
+                        .get("discarded_group_count")
+                        .getAsInt())
+                .isEqualTo(1);
+
+        Response changes = client.pollChanges("account1", staged.position(), staged.historyId(), TIMEOUT);
+        assertThat(changes.getPosition()).isEqualTo(staged.position() + 1);
+        assertThat(changes.getChangesList()).isEmpty();
+        assertThat(readRows("account1")).isEqualTo(expectedRows);
+        cluster.eraseDeletedData(0);
+        assertThat(isStoredOnNode(stagedValue)).isFalse();
+    }
+
+    /** Starts over if a compaction deletes a file, since its rows may be in one that was not listed. */
+    private boolean isStoredOnNode(ByteString value) throws IOException {
+        try {
+            for (Path file : listFiles(directory.resolve("original"))) {
+                if (Files.readString(file, StandardCharsets.ISO_8859_1)
+                        .contains(value.toString(StandardCharsets.ISO_8859_1))) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (IOException | UncheckedIOException exception) {
+            if (Throwables.getRootCause(exception) instanceof NoSuchFileException) {
+                return isStoredOnNode(value);
+            }
+            throw exception;
+        }
     }
 
     private List<String> listGroupsWithBeforeImages() throws IOException {

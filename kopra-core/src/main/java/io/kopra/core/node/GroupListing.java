@@ -101,6 +101,7 @@ record GroupListing(NodeRuntime runtime, Topology topology, ReplicaCache replica
             // A group with only a promise here may have an entry at a voter that is unreachable.
             if ((header.getLastPosition() > 0 || request.hasShards())
                     && isSelected
+                    && (!request.getOnlyWithStagedRows() || state.getStagingStartPosition() != 0)
                     && (!request.getOnlyWithBeforeImages() || state.getCut().getHasSavedRows())) {
                 page.addGroupsBuilder()
                         .setGroupId(StoreKeys.parseGroupId(key))

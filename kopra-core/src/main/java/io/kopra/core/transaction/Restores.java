@@ -27,6 +27,14 @@ final class Restores {
     /** Returns the index of the next chunk as a counter, or {@link #COMPLETE}. */
     static ByteString applyChunk(CommitRequest commit, String groupId, Authority authority, EntryBuilder entry) {
         RestoreChunk chunk = commit.getRestoreChunk();
+        if (chunk.getDiscardsStagedRows()) {
+            if (entry.readValue(RowSpace.RESTORE, PROGRESS_KEY) != null) {
+                // Without this first mutation, a watch would report the deletion of the staging space.
+                entry.addMutation(RowSpace.RESTORE.createPut(PROGRESS_KEY, COMPLETE));
+                discardStagedRows(entry);
+            }
+            return COMPLETE;
+        }
         GroupState state = entry.getContext().state();
         if (chunk.getGeneration() != 0) {
             ClusterRestores.checkChunk(chunk, authority, state);

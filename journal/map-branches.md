@@ -29,6 +29,9 @@ A node that changes branches asks for a new [generation](shard-generations.md). 
 | The map of a node that has left a branch records both as ancestors (reasoning) | The nodes that must not leave would take it for a descendant |
 | Every conflict needs an operator (reasoning) | A peer that `force-start` has given up could no longer rebuild itself |
 
+**A bug of the first version.** 2 of 400 seeds with rollbacks did not converge. A node that only the lost branch had added now waited instead of setting its data aside, and repeated its start-up queries.
+The running branch had given its member id to another node, which its peers then challenged without end. Handshakes under such an id are now ignored.
+
 **Cost.** 9 bytes in each frame after the first branch, and about 30 bytes in the map for each of the last 256 branches. A node that has missed more than that counts as an ancestor, as every node did before.
 
 **Not covered.** Both sides of a conflict can have a majority of one shard, if replaced nodes run with their old disks. Each side then accepts commits, and no rule can keep both histories.

@@ -20,9 +20,10 @@ public final class AttachedMaps {
         return frame.getShardMapBranchId() != knownMap.getBranchId() && !isFromAncestor(frame, knownMap);
     }
 
-    /** Returns whether a reply to {@code frame} should carry {@code knownMap}. */
+    /** Returns whether a reply to {@code frame} should carry {@code knownMap}, which has version 0 on a node with no map. */
     public static boolean needsMap(Frame frame, ShardMap knownMap) {
-        return frame.getShardMapVersion() < knownMap.getVersion() || isFromOtherBranch(frame, knownMap);
+        return frame.getShardMapVersion() < knownMap.getVersion()
+                || (knownMap.getVersion() > 0 && isFromOtherBranch(frame, knownMap));
     }
 
     /** Returns null, and decodes nothing, unless {@code frame} has a map that is newer than {@code knownMap} or from another branch. */

@@ -13,6 +13,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.proto.Frame;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,6 +124,50 @@ class MapConflictScenarioTest {
         assertThat(getStatus(systemMachines.get(A)).getConflictingMapAddressesList())
                 .isEmpty();
         // END
+    }
+
+    @Test
+    void waitingNodeDoesNotDisturbTheMemberThatHasItsIdInTheActiveBranch() {
+        List<Runnable> restarts = killMachines(otherMachines);
+        Machine lostNode = addNode(A);
+        Runnable restartLostNode = lostNode.killProcess();
+        restoreSystemMachines();
+        restarts.forEach(Runnable::run);
+        script.runFor(10 * LEASE_NANOS);
+        Machine activeNode = addNode(B);
+        assertThat(activeNode.getData().getMemberId())
+                .isEqualTo(lostNode.getData().getMemberId());
+
+        List<Frame> challenges = new ArrayList<>();
+        script.addRule(transmission -> {
+            if (transmission.getReceiver().equals(activeNode)
+                    && transmission.getFrame().getNodeMessagesList().stream()
+                            .anyMatch(message -> message.getHandshake().hasProgressReport())) {
+                challenges.add(transmission.getFrame());
+            }
+        });
+
+        restartLostNode.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(getStatus(lostNode).getConflictingMapAddressesList()).isNotEmpty();
+        assertThat(challenges.size()).as("the challenges to the active node").isZero();
+    }
+
+    private Machine addNode(int site) {
+        Machine added = script.cluster.addMachine(site);
+        assertThat(script.changeMembership(
+                        getIndex(systemMachines.get(C)),
+                        MembershipChange.newBuilder().setAdd(added.createMember())))
+                .isNull();
+        script.runFor(10 * LEASE_NANOS);
+        assertThat(script.changeMembership(
+                        getIndex(systemMachines.get(C)),
+                        MembershipChange.newBuilder()
+                                .setDrain(systemMachines.get(site).getName())))
+                .isNull();
+        script.runFor(30 * LEASE_NANOS);
+        return added;
     }
 
     private boolean isOnOtherMachines(String groupId) {

@@ -1,5 +1,6 @@
 package io.kopra.core.membership.startup;
 
+import io.kopra.api.proto.Member;
 import io.kopra.core.cluster.DirectSender;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
@@ -79,7 +80,18 @@ public final class RollbackGuard {
         challengesByMemberId.put(memberId, new Challenge(0, Runs.drawToken(runtime)));
     }
 
+    /** Returns whether the sender's branch of the map has given it a member id that names another node here. */
+    private boolean hasConflictingMemberId(Frame frame) {
+        Member member = topology.findMember(frame.getSenderMemberId());
+        return member != null
+                && !member.getAddress().equals(frame.getSenderAddress())
+                && AttachedMaps.isFromOtherBranch(frame, topology.getShardMap());
+    }
+
     public void handleHandshake(Frame frame, Handshake handshake) {
+        if (hasConflictingMemberId(frame)) {
+            return;
+        }
         switch (handshake.getKindCase()) {
             case PROGRESS_QUERY -> handleQuery(frame, handshake.getProgressQuery());
             case PROGRESS_REPORT -> handleReport(frame, handshake.getProgressReport());

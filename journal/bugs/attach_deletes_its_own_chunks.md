@@ -13,3 +13,5 @@
 **Cost.** One more get when a streamed value is deleted.
 
 **Test.** `BufferedTransactionTest.attachingAnUploadKeepsItsChunksIfTheKeyHoldsItsReference`.
+
+**Since 0.6.0** the leader [counts references](../streamed-value-references.md), and `StreamedValuesTest` replaces that test.

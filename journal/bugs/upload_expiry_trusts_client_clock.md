@@ -21,3 +21,5 @@
 
 **Tests.** `ValueStreamerTest` for the client, and `UploadScenarioTest.keepsAnUploadThatIsDatedByTheLeadersClock` for the nodes. A second reader showed that a client of 0.4.0 still loses its upload, so `keepsTheUploadOfAClientWhoseClockIsBehind` remains an expected failure.
 On real processes, with the client 25 hours behind, the attach was refused before the fix and commits after it.
+
+**Closed in 0.6.0.** Only client libraries before 0.5.0 are affected, so the expected failure was removed, and the changelog says to upgrade them.

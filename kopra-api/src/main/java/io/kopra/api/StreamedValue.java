@@ -5,14 +5,11 @@ import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.KeyRange;
 import java.time.Duration;
-import java.util.List;
-import java.util.Objects;
-import java.util.stream.LongStream;
 
 /**
- * A reference to a value of up to 100 MiB, whose chunks are rows of its group under {@link #KEY_PREFIX}. An upload has a
- * marker row until one transaction attaches it to a key. The group deletes an upload whose marker outlives {@link
- * #UPLOAD_TIMEOUT}.
+ * A reference to a value of up to 100 MiB, whose chunks are rows of its group under {@link #KEY_PREFIX}. A row refers to
+ * the value if its whole value is {@link #encodeReference}. The group deletes the chunks with the last such row, or if no
+ * row has referred to them within {@link #UPLOAD_TIMEOUT}.
  *
  * @param uploadId unique in the group, and starts with the time at which the upload began
  */
@@ -21,18 +18,14 @@ public record StreamedValue(TransactionId uploadId, long sizeBytes) {
     public static final int CHUNK_BYTES = 512 << 10;
     public static final Duration UPLOAD_TIMEOUT = Duration.ofDays(1);
 
+    /** Of the uploads that one transaction refers to for the first time, or discards. */
+    public static final int MAX_UPLOADS_PER_TRANSACTION = 10_000;
+
     /** Above every tuple key and text key, none of which starts with 0xFF. */
-    public static final Key KEY_PREFIX = Key.fromBytes(ByteString.fromHex("ff")).appendElements("kopra.streamed");
+    public static final Key KEY_PREFIX = UploadKeys.PREFIX;
 
     /** The keys below {@link #KEY_PREFIX}: a scan or watch of this range receives no chunks. */
     public static final KeyRange APPLICATION_KEYS = KeyRanges.createRange(ByteString.EMPTY, KEY_PREFIX.bytes());
-
-    private static final Key MARKER_PREFIX = KEY_PREFIX.appendElements(0);
-    private static final Key CHUNK_PREFIX = KEY_PREFIX.appendElements(1);
-    private static final Key SIZE_PREFIX = KEY_PREFIX.appendElements(2);
-
-    /** The chunks that the client of release 0.2.0 has in flight. */
-    private static final int UNCOUNTED_CHUNKS_IN_FLIGHT = 4;
 
     private static final int ENCODED_BYTES = KEY_PREFIX.bytes().size() + TransactionId.SIZE_BYTES + Long.BYTES;
 
@@ -54,70 +47,31 @@ public record StreamedValue(TransactionId uploadId, long sizeBytes) {
                 Counters.decodeCounter(bytes.substring(sizeIndex)));
     }
 
+    public static boolean isReference(ByteString bytes) {
+        return bytes.size() == ENCODED_BYTES && bytes.startsWith(KEY_PREFIX.bytes());
+    }
+
     /**
-     * Makes this upload the value of {@code key}, and deletes the previous value. Throws {@code INVALID_REQUEST} if the
-     * upload is of another group, has expired, is already attached, or lacks chunks after a restore.
+     * Puts the reference at {@code key}. Any number of rows may hold it. The commit is refused with {@code INVALID_REQUEST}
+     * if the value is of another group, has expired, was deleted with its last reference, or lacks chunks after a restore.
      */
     public void attachValue(Transaction transaction, Key key) {
-        Key markerKey = createMarkerKey(uploadId);
-        if (transaction.getValue(markerKey) == null) {
-            throw new KopraException(
-                    ErrorCode.INVALID_REQUEST,
-                    "Upload " + uploadId + " is of another group, has expired, or is already attached");
-        }
-        if (!hasAllChunks(transaction)) {
-            throw new KopraException(
-                    ErrorCode.INVALID_REQUEST,
-                    "The chunks of upload %s do not have its %d bytes, as after a restore of the group; upload it again"
-                            .formatted(uploadId, sizeBytes));
-        }
-        deleteValue(transaction, key);
-        transaction.deleteRow(markerKey);
-        transaction.deleteRow(createSizeKey(uploadId));
         transaction.putValue(key, encodeReference());
     }
 
-    private boolean hasAllChunks(Transaction transaction) {
-        ByteString storedSize = transaction.getValue(createSizeKey(uploadId));
-        if (storedSize != null) {
-            return Counters.decodeCounter(storedSize) == sizeBytes;
-        }
-        // Release 0.2.0 counted no bytes. It sent its last chunks only after all earlier ones had committed.
-        long chunkCount = (sizeBytes + CHUNK_BYTES - 1) / CHUNK_BYTES;
-        List<Key> lastChunkKeys = LongStream.range(Math.max(0, chunkCount - UNCOUNTED_CHUNKS_IN_FLIGHT), chunkCount)
-                .mapToObj(index -> createChunkPrefix(uploadId).appendElements(index))
-                .toList();
-        return lastChunkKeys.isEmpty()
-                || transaction.getValues(lastChunkKeys).stream().allMatch(Objects::nonNull);
-    }
-
-    /** Deletes the row at {@code key}, and its chunks if it is a streamed value. {@code deleteRow} would leave them. */
+    /** The same as {@link Transaction#deleteRow}. */
     public static void deleteValue(Transaction transaction, Key key) {
-        ByteString value = transaction.getValue(key);
-        if (value == null) {
-            return;
-        }
-        // An upload that still has its marker belongs to no row.
-        if (isReference(value) && transaction.getValue(createMarkerKey(decodeReference(value).uploadId)) == null) {
-            transaction.deleteRange(
-                    createChunkPrefix(decodeReference(value).uploadId).getPrefixRange());
-        }
         transaction.deleteRow(key);
     }
 
     /** Returns the key that is followed by the index of each chunk. */
     public static Key createChunkPrefix(TransactionId uploadId) {
-        return CHUNK_PREFIX.appendElements(uploadId.bytes());
+        return UploadKeys.createChunkPrefix(uploadId);
     }
 
     /** Returns the key of an unattached upload's marker row, whose value is the bytes of {@code uploadId}. */
     public static Key createMarkerKey(TransactionId uploadId) {
-        return MARKER_PREFIX.appendElements(uploadId.getCreationTimeMillis(), uploadId.bytes());
-    }
-
-    /** Returns the range of the marker rows that have expired at {@code wallMillis}. */
-    public static KeyRange createExpiredMarkerRange(long wallMillis) {
-        return MARKER_PREFIX.getRangeUntil(MARKER_PREFIX.appendElements(wallMillis - UPLOAD_TIMEOUT.toMillis()));
+        return UploadKeys.createMarkerKey(uploadId);
     }
 
     /** Starts a write that is refused once the upload has been attached or deleted. */
@@ -128,26 +82,13 @@ public record StreamedValue(TransactionId uploadId, long sizeBytes) {
     /** Returns the write of one chunk. Its condition keeps a delayed chunk from outliving the deletion of its upload. */
     public static ConditionalWrite createChunkWrite(TransactionId uploadId, int index, ByteString chunk) {
         return requireUnattached(uploadId)
-                .putValue(createChunkPrefix(uploadId).appendElements(index), chunk)
-                .addLong(createSizeKey(uploadId), chunk.size())
+                .putValue(UploadKeys.createChunkKey(uploadId, index), chunk)
+                .addLong(UploadKeys.createSizeKey(uploadId), chunk.size())
                 .build();
     }
 
     /** Returns the write that deletes an upload, unless it has been attached. */
     public static ConditionalWrite createUploadDeletion(TransactionId uploadId) {
-        return requireUnattached(uploadId)
-                .deleteRow(createMarkerKey(uploadId))
-                .deleteRow(createSizeKey(uploadId))
-                .deleteRange(createChunkPrefix(uploadId).getPrefixRange())
-                .build();
-    }
-
-    /** Returns the key of the counter of the bytes that an unattached upload has stored. */
-    private static Key createSizeKey(TransactionId uploadId) {
-        return SIZE_PREFIX.appendElements(uploadId.bytes());
-    }
-
-    private static boolean isReference(ByteString bytes) {
-        return bytes.size() == ENCODED_BYTES && bytes.startsWith(KEY_PREFIX.bytes());
+        return requireUnattached(uploadId).deleteRow(createMarkerKey(uploadId)).build();
     }
 }

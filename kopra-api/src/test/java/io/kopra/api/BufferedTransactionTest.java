@@ -92,43 +92,6 @@ class BufferedTransactionTest {
         assertThatThrownBy(transaction::getWrites).hasMessageContaining("Value size");
     }
 
-    @Test
-    void refusesToAttachAnUncountedUploadThatLacksOneOfItsLastChunks() {
-        StreamedValue value = new StreamedValue(TransactionId.generateId(1), 6L * StreamedValue.CHUNK_BYTES);
-        transaction.putValue(
-                StreamedValue.createMarkerKey(value.uploadId()),
-                value.uploadId().bytes());
-        Key chunkPrefix = StreamedValue.createChunkPrefix(value.uploadId());
-        for (int index : new int[] {0, 1, 3, 4, 5}) {
-            transaction.putValue(chunkPrefix.appendElements(index), ByteString.EMPTY);
-        }
-
-        assertThatThrownBy(() -> value.attachValue(transaction, KEY)).hasMessageContaining("upload it again");
-
-        transaction.putValue(chunkPrefix.appendElements(2), ByteString.EMPTY);
-        value.attachValue(transaction, KEY);
-        assertThat(transaction.getValue(KEY)).isEqualTo(value.encodeReference());
-    }
-
-    @Test
-    void attachingAnUploadKeepsItsChunksIfTheKeyHoldsItsReference() {
-        StreamedValue value = new StreamedValue(TransactionId.generateId(1), 1);
-        Key chunkKey = StreamedValue.createChunkPrefix(value.uploadId()).appendElements(0);
-        transaction.putValue(
-                StreamedValue.createMarkerKey(value.uploadId()),
-                value.uploadId().bytes());
-        transaction.putValue(chunkKey, ByteString.copyFromUtf8("x"));
-        transaction.putValue(KEY, value.encodeReference());
-        transaction.putValue(KEY.appendElements("draft"), value.encodeReference());
-
-        StreamedValue.deleteValue(transaction, KEY.appendElements("draft"));
-        value.attachValue(transaction, KEY);
-
-        assertThat(transaction.getValue(chunkKey)).isNotNull();
-        StreamedValue.deleteValue(transaction, KEY);
-        assertThat(transaction.getValue(chunkKey)).isNull();
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void readsEachRowOnceIfItDeletesEachPageAndScansAgain(boolean isReverse) {

@@ -9,6 +9,7 @@ import io.kopra.api.Limits;
 import io.kopra.api.ReadTransaction;
 import io.kopra.api.StreamedValue;
 import io.kopra.api.TransactionId;
+import io.kopra.api.UploadKeys;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.QueryResult;
@@ -105,10 +106,17 @@ record ValueStreamer(KopraClient client, String groupId, Duration timeout) {
     private static void readChunks(ReadTransaction transaction, StreamedValue value, OutputStream output) {
         KeyRange range = StreamedValue.createChunkPrefix(value.uploadId()).getPrefixRange();
         long sizeBytes = 0;
+        int chunkIndex = 0;
         try {
             for (Scan scan = Scan.newBuilder().setRange(range).build(); scan != null; ) {
                 QueryResult page = transaction.scanPage(scan);
                 for (Row chunk : page.getRowsList()) {
+                    if (!chunk.getKey()
+                            .equals(UploadKeys.createChunkKey(value.uploadId(), chunkIndex)
+                                    .bytes())) {
+                        throw new IOException("Upload %s lacks chunk %d".formatted(value.uploadId(), chunkIndex));
+                    }
+                    chunkIndex++;
                     chunk.getValue().writeTo(output);
                     sizeBytes += chunk.getValue().size();
                 }

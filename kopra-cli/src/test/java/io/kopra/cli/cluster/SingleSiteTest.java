@@ -126,7 +126,7 @@ class SingleSiteTest {
                     .requireCommitted()
                     .position();
 
-            assertThat(library.runTransaction("streamed", timeout, writes -> value.attachValue(writes, key)))
+            assertThat(library.runTransaction("streamed-other", timeout, writes -> value.attachValue(writes, key)))
                     .isInstanceOf(CommitOutcome.Refused.class);
             assertThat(library.commitConditionalWrite(
                             "streamed", StreamedValue.createUploadDeletion(value.uploadId()), timeout))
@@ -141,8 +141,15 @@ class SingleSiteTest {
                             .text())
                     .isEqualTo(position + "\n");
 
+            Key copyKey = Key.fromText("copy");
+            library.runTransaction("streamed", timeout, writes -> writes.putValue(copyKey, writes.getValue(key)))
+                    .requireCommitted();
             library.runTransaction("streamed", timeout, writes -> StreamedValue.deleteValue(writes, key))
                     .requireCommitted();
+            output.reset();
+            library.downloadValue("streamed", copyKey, ReadMode.CURRENT, output, timeout);
+            assertThat(output.toByteArray()).isEqualTo(content);
+            client.runText("delete", "streamed", "copy");
             InputStream closedInput = InputStream.nullInputStream();
             closedInput.close();
             assertThatIOException()

@@ -67,6 +67,7 @@ import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.scrub.Scrubber;
 import io.kopra.core.scrub.UploadCollector;
+import io.kopra.core.scrub.ValueIndexer;
 import io.kopra.core.transaction.DeleteOnlyEntries;
 import io.kopra.core.transaction.Evaluator;
 import io.kopra.core.watch.WatchService;
@@ -104,6 +105,7 @@ final class Roles {
     final WritePipeline writes;
     final BackgroundRepair backgroundRepair;
     final Scrubber scrubber;
+    private final ValueIndexer valueIndexer;
     final ErasureBarrier erasureBarrier;
     private final ErasureResponder erasureResponder;
     final BulkPacer bulkPacer;
@@ -251,6 +253,7 @@ final class Roles {
         recovered.dirtyReplicas().forEach(overdueCheck::updateCheck);
         recovered.dirtyReplicas().stream().filter(Replica::mayHaveUnneededRows).forEach(replicas::markChanged);
 
+        valueIndexer = new ValueIndexer(runtime, localVoter, replicas, this::submitCall);
         scrubber = new Scrubber(
                 runtime,
                 topology,
@@ -262,7 +265,7 @@ final class Roles {
                 replicas,
                 replicaLog,
                 learner,
-                new UploadCollector(runtime, localVoter, replicas, this::submitCall));
+                new UploadCollector(runtime, localVoter, replicas, valueIndexer, this::submitCall));
         erasureBarrier = new ErasureBarrier(runtime, groupMessenger, replicas, retention);
         erasureResponder = new ErasureResponder(runtime, groupMessenger, batches, learner, retention);
         beforeImageCollector = new BeforeImageCollector(runtime, localVoter, replicas, this::submitCall);
@@ -444,6 +447,7 @@ final class Roles {
         advanceOutbox(replica);
         watches.advanceWatches(replica);
         deadLetters.updateCount(replica);
+        valueIndexer.advanceIndex(replica);
         overdueCheck.updateCheck(replica);
         replicas.evictIfCold(replica);
     }

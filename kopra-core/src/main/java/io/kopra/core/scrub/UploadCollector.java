@@ -3,6 +3,7 @@ package io.kopra.core.scrub;
 import com.google.protobuf.ByteString;
 import io.kopra.api.StreamedValue;
 import io.kopra.api.TransactionId;
+import io.kopra.api.UploadKeys;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.environment.Environment;
@@ -26,6 +27,7 @@ public final class UploadCollector {
     private final NodeRuntime runtime;
     private final LocalVoter localVoter;
     private final ReplicaCache replicas;
+    private final ValueIndexer valueIndexer;
     private final BiConsumer<Call, Consumer<Response>> callSubmitter;
     private final long startWallMillis;
     private final long startNanos;
@@ -34,10 +36,12 @@ public final class UploadCollector {
             NodeRuntime runtime,
             LocalVoter localVoter,
             ReplicaCache replicas,
+            ValueIndexer valueIndexer,
             BiConsumer<Call, Consumer<Response>> callSubmitter) {
         this.runtime = runtime;
         this.localVoter = localVoter;
         this.replicas = replicas;
+        this.valueIndexer = valueIndexer;
         this.callSubmitter = callSubmitter;
         startWallMillis = runtime.environment().clock().getWallMillis();
         startNanos = runtime.getNowNanos();
@@ -63,7 +67,10 @@ public final class UploadCollector {
         });
     }
 
-    /** Passes on null unless this is the group's home, and an upload has expired by its clock and at {@code maxWallMillis}. */
+    /**
+     * Passes on null unless this is the group's home, and an upload has expired by its clock and at {@code maxWallMillis}.
+     * The home also starts the index that finds unreferenced chunks, if the group lacks it.
+     */
     void findExpiredUpload(Replica replica, long maxWallMillis, Consumer<@Nullable TransactionId> onResult) {
         GroupState state = replica.getState();
         if (!replica.hasRows()
@@ -72,9 +79,10 @@ public final class UploadCollector {
             onResult.accept(null);
             return;
         }
+        valueIndexer.startIndex(replica);
         long wallMillis = Math.min(runtime.environment().clock().getWallMillis(), maxWallMillis);
         Scan scan = Scan.newBuilder()
-                .setRange(RowSpace.getUserSpace(state).encodeRange(StreamedValue.createExpiredMarkerRange(wallMillis)))
+                .setRange(RowSpace.getUserSpace(state).encodeRange(UploadKeys.createExpiredMarkerRange(wallMillis)))
                 .setLimit(1)
                 .build();
         replicas.queryRows(replica, rows -> rows.scanRows(scan), page -> {

@@ -74,6 +74,7 @@ final class ActionExecutor {
 
     private static ByteString deleteGroup(String groupId, EntryBuilder entry) {
         entry.addMutation(RowSpace.getUserSpace(entry.getContext().state()).createRangeDelete(KeyRanges.ALL_KEYS));
+        ValueIndex.resetIndex(/* hasValues= */ false, entry);
         Restores.discardStagedRows(entry);
         entry.getState().setIsDeleted(true);
         entry.changeResetToken();
@@ -100,9 +101,8 @@ final class ActionExecutor {
     }
 
     static void applyWrites(Writes writes, Authority authority, EntryBuilder entry) {
-        RowSpace userSpace = RowSpace.getUserSpace(entry.getContext().state());
         for (int index = 0; index < writes.getMutationsCount(); index++) {
-            entry.addMutation(userSpace, writes.getMutations(index));
+            entry.addUserMutation(writes.getMutations(index));
         }
         for (int index = 0; index < writes.getMessagesCount(); index++) {
             writes.getMessages(index).getReceiverGroupIdsList().forEach(Authorities::checkWritable);

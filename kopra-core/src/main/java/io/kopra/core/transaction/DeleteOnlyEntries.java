@@ -26,6 +26,7 @@ public final class DeleteOnlyEntries {
     private static boolean isBookkeepingRow(ByteString storedKey, int valueBytes) {
         return RowSpace.BEFORE_IMAGES.containsKey(storedKey)
                 || RowSpace.OUTBOX_REFERENCE_COUNTS.containsKey(storedKey)
+                || RowSpace.VALUE_USAGES.containsKey(storedKey)
                 || RowSpace.HIGH_WATER_MARKS.containsKey(storedKey)
                 || (RowSpace.TRANSACTION_IDS.containsKey(storedKey) && valueBytes <= MAX_RECORD_BYTES);
     }

@@ -9,6 +9,7 @@ import io.kopra.core.model.ClientPositions;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.MessageSequence;
+import io.kopra.core.proto.ValueIndexPhase;
 import org.jspecify.annotations.Nullable;
 
 /** The effects and state of the entry that one call would append. Its reads do not see its own mutations. */
@@ -17,6 +18,7 @@ final class EntryBuilder {
     private final EffectsEncoder effects = new EffectsEncoder();
     private final GroupState.Builder state;
     private long reservedBytes;
+    private @Nullable ValueTracker valueTracker;
 
     EntryBuilder(EvaluationContext context, Call call) {
         this.context = context;
@@ -86,6 +88,28 @@ final class EntryBuilder {
     /** Adds a mutation whose keys are in {@code space}. */
     void addMutation(RowSpace space, Mutation mutation) {
         effects.addMutation(space, mutation);
+    }
+
+    /** Adds an application's mutation. {@link #finishUserMutations} must follow the last one. Both may refuse the write. */
+    void addUserMutation(Mutation mutation) {
+        if (valueTracker == null) {
+            if (state.getValueIndexPhaseValue() == ValueIndexPhase.VALUES_UNCHECKED_VALUE) {
+                ValueIndexBuilder.checkForValues(this);
+            }
+            if (state.getValueIndexPhaseValue() == ValueIndexPhase.VALUES_ABSENT_VALUE
+                    && !ValueTracker.introducesValue(mutation)) {
+                effects.addMutation(RowSpace.getUserSpace(context.state()), mutation);
+                return;
+            }
+            valueTracker = new ValueTracker(this);
+        }
+        valueTracker.addMutation(mutation);
+    }
+
+    void finishUserMutations() {
+        if (valueTracker != null) {
+            valueTracker.finishEntry();
+        }
     }
 
     boolean hasMutations() {

@@ -105,7 +105,8 @@ public final class Evaluator {
     }
 
     /** Returns whether {@code call} is a small optimistic commit whose evaluation reads no row. */
-    public static boolean isShort(Call call, GroupState state) {
+    public static boolean isShort(Call call, EvaluationContext context) {
+        GroupState state = context.state();
         CommitRequest commit = call.getRequest().getCommit();
         return commit.hasWrites()
                 && call.getEncodedWritesCount() == 0
@@ -113,6 +114,7 @@ public final class Evaluator {
                 && commit.getWrites().getMessagesCount() == 0
                 && commit.getWrites().getMutationsCount() <= MAX_SHORT_MUTATIONS
                 && commit.getSerializedSize() <= MAX_SHORT_BYTES
+                && ValueTracker.needsNoReads(commit.getWrites(), context)
                 && call.getDeliveryReceiptsCount() == 0
                 && TransactionRecords.isNewest(new TransactionId(commit.getTransactionId()), state);
     }
@@ -143,6 +145,7 @@ public final class Evaluator {
             case DELIVERY -> decideDelivery(call, context, refusal);
             case OUTBOX_CLEANUP -> decideCleanup(call, context);
             case ERASURE_REPAIR -> decideErasureRepair(call, context);
+            case VALUE_INDEX_STEP -> ValueIndexBuilder.evaluateStep(new EntryBuilder(context, call));
             case PLACEMENT_REFRESH -> throw new IllegalArgumentException("The leader handles PlacementRefresh itself");
         };
     }
@@ -190,6 +193,7 @@ public final class Evaluator {
                     ActionExecutor.applyWrites(
                             decodeWrites(call.getEncodedWrites(index)), Authorities.getAuthority(call), entry);
                 }
+                entry.finishUserMutations();
                 response.setResult(result);
             } catch (KopraException exception) {
                 entry = new EntryBuilder(context, call);
@@ -262,6 +266,7 @@ public final class Evaluator {
         if (error == null) {
             try {
                 actionExecutor.executeMessage(message, groupId, delivery.getAuthority(), entry);
+                entry.finishUserMutations();
             } catch (KopraException exception) {
                 entry = new EntryBuilder(context, call);
                 error = exception.getError();

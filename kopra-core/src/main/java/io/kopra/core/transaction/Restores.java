@@ -86,6 +86,7 @@ final class Restores {
 
     private static void switchSpaces(RestoreChunk lastChunk, String groupId, EntryBuilder entry) {
         entry.addMutation(RowSpace.getUserSpace(entry.getContext().state()).createRangeDelete(KeyRanges.ALL_KEYS));
+        ValueIndexBuilder.resetForRestore(lastChunk, entry);
         GroupState.Builder state = entry.getState();
         state.setUsesAlternateRows(!state.getUsesAlternateRows())
                 .setIsDeleted(lastChunk.getIsDeleted())

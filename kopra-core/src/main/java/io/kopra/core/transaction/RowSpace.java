@@ -38,6 +38,10 @@ public enum RowSpace {
     RESTORED_IDS_ALTERNATE(11),
     /** From a named transaction id to its {@code SentMessageMarker}. */
     SENT_MESSAGE_MARKERS(12),
+    /** From the key of each user row that holds a reference to a streamed value to that reference. */
+    VALUE_REFERENCES(20),
+    /** From the upload id of each of those references to its {@code ValueUsage}. */
+    VALUE_USAGES(21),
     /** What rows were at the cut of a backup; see {@link CutRows}. */
     BEFORE_IMAGES(32);
 

@@ -192,7 +192,7 @@ final class EvaluationJob {
 
     /** Returns whether the job costs less than its hand-off to a worker. */
     boolean isShort() {
-        return inputs.size() == 1 && Evaluator.isShort(inputs.getFirst().extendedCall(), start.state());
+        return inputs.size() == 1 && Evaluator.isShort(inputs.getFirst().extendedCall(), start);
     }
 
     List<Input> getInputs() {

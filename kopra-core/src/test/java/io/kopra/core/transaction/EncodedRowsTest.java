@@ -29,7 +29,7 @@ class EncodedRowsTest {
         List<Mutation> puts = createPuts(_ -> 3);
         Call call = createCall(puts);
 
-        assertThat(Evaluator.isShort(call, group.state)).isFalse();
+        assertThat(Evaluator.isShort(call, group.createContext())).isFalse();
         assertThat(Evaluator.isDeleteOnly(call)).isFalse();
         assertThat(group.submitCall(call).getPosition()).isEqualTo(1);
         assertThat(group.executeQuery(

@@ -9,6 +9,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.ConditionalWriteBuilder;
 import io.kopra.api.Key;
 import io.kopra.api.KeyRanges;
+import io.kopra.api.Mutations;
 import io.kopra.api.StreamedValue;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.ConditionalWrite;
@@ -17,9 +18,9 @@ import io.kopra.api.proto.Query;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.model.NodeSettings.Timing;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import java.time.Duration;
@@ -64,16 +65,6 @@ class UploadScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "upload_expiry_trusts_client_clock", failure = "the keys of the upload in progress")
-    void keepsTheUploadOfAClientWhoseClockIsBehind() {
-        startUpload(SimulatedClock.START_WALL_MILLIS - Duration.ofHours(25).toMillis());
-
-        script.runFor(3 * SCRUB_INTERVAL.toNanos());
-
-        assertThat(listKeys()).as("the keys of the upload in progress").hasSize(2);
-    }
-
-    @Test
     void keepsAnUploadThatIsDatedByTheLeadersClock() throws InvalidProtocolBufferException {
         long id = script.testbed.registry().allocateId();
         long clientMillis =
@@ -90,6 +81,26 @@ class UploadScenarioTest {
         script.runFor(3 * SCRUB_INTERVAL.toNanos());
 
         assertThat(listKeys()).as("the keys of the upload in progress").hasSize(2);
+    }
+
+    @Test
+    void leaderDeletesTheUnreferencedChunksOfARestoredBackup() {
+        script.testbed.checker().allowUnmodeledWrites(GROUP_ID, StreamedValue.KEY_PREFIX.getPrefixRange());
+        StreamedValue value = new StreamedValue(ActionRegistry.encodeTransactionId(1, 1), 0);
+        Key orphanKey = createChunkKey(ActionRegistry.encodeTransactionId(1, 2));
+        Key key = Key.fromText("attachment");
+        RestoreChunk.Builder chunk = RestoreChunk.newBuilder()
+                .addRows(Mutations.createRow(key.bytes(), value.encodeReference()))
+                .addRows(Mutations.createRow(createChunkKey(value.uploadId()).bytes(), ByteString.EMPTY))
+                .addRows(Mutations.createRow(orphanKey.bytes(), ByteString.EMPTY))
+                .setIsLast(true);
+        long id = script.testbed.registry().allocateId();
+
+        executeRequest(script.createRequest(GROUP_ID)
+                .setCommit(script.testbed.client().createCommit(id).setRestoreChunk(chunk)));
+        script.runFor(Duration.ofSeconds(1).toNanos());
+
+        assertThat(listKeys()).containsExactly(key, createChunkKey(value.uploadId()));
     }
 
     private TransactionId startUpload(long creationMillis) {

@@ -76,10 +76,11 @@ def measure_ordinary_commands(home: MailServer, server: MailServer, user: str) -
         "RENAME": lambda index: imap.rename(f"f{index}", f"g{index}"),
         "DELETE": lambda index: imap.delete(f"g{index}"),
     }, repeat_count=5)
-    return medians | {"IDLE, slowest after 250": measure_idle_delay(home, imap, user)}
+    return medians | {"IDLE, slowest": measure_idle_delay(home, imap, user)}
 
 
 def measure_idle_delay(delivering_server: MailServer, imap: imaplib.IMAP4, user: str) -> float:
+    """Returns the most milliseconds from a delivery's reply to its EXISTS response."""
     imap.send(b"idle IDLE\r\n")
     assert imap.readline().startswith(b"+")
     delays = []
@@ -144,6 +145,14 @@ def measure_folder(server: MailServer, user: str, message_count: int) -> dict[st
 def measure_sizes(cluster: Cluster) -> None:
     server = cluster.start_mail_server("a")
     users = iter(USERS)
+    delays = {}
+    for site in "bde":
+        user = next(users)
+        deliver_messages(server, user, 1)
+        imap = cluster.start_mail_server(site).open_imap(user)
+        imap.select()
+        delays[f"site {site}"] = {"IDLE, slowest": measure_idle_delay(server, imap, user)}
+    print_table(delays, 1)
     print_table({f"{size} B": measure_message(server, next(users), size) for size in (2_000, 20_000_000)}, 1)
     print_table({f"{count} mails": measure_folder(server, next(users), count) for count in (100, 100_000)}, 1)
 

@@ -159,7 +159,7 @@ def measure_sizes(cluster: Cluster) -> None:
 
 if __name__ == "__main__":
     measure, options = {
-        "round-trips": (measure_round_trips, ["--round-trip", str(ROUND_TRIP_MILLIS)]),
+        "round-trips": (measure_round_trips, ["--round-trip", str(ROUND_TRIP_MILLIS), "--witness-only", "d,e"]),
         "sizes": (measure_sizes, []),
     }[sys.argv[1]]
     with start_cluster(*options, *sys.argv[2:]) as local_cluster:

@@ -1,5 +1,16 @@
 package io.kopra.mailserver;
 
+import io.kopra.mailstore.proto.AccountCall;
+import io.kopra.mailstore.AccountProcedure;
+import io.kopra.api.BufferedTransaction;
+import com.google.protobuf.ByteString;
+import io.kopra.api.Key;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.ReadVersion;
+import io.kopra.api.RowReader;
+import io.kopra.api.proto.Scan;
+import io.kopra.mailstore.Tables;
+import io.kopra.api.Transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.ReadTransaction;
@@ -112,6 +123,37 @@ class UidValidityTest extends ServerFixture {
         assertThat(selectInbox(server, ALICE).requireOk("FETCH 1:* BODY.PEEK[]"))
                 .containsOnlyOnce("Subject: kept")
                 .containsOnlyOnce("Subject: lost");
+    }
+
+    @Test
+    void rollbacksToOnePositionGetIncreasingValuesWhileAheadOfTheClock() throws IOException {
+        TestClient client = selectInbox(server, ALICE);
+        for (int index = 0; index < 20; index++) {
+            client.requireOk("CREATE f" + index);
+        }
+        long wallSeconds = readUidValidity(client, "f19") - 10;
+
+        assertThat(computeUidValidityAfterRollback(wallSeconds + 1)).isGreaterThan(computeUidValidityAfterRollback(wallSeconds));
+    }
+
+    /** Runs the procedure on Alice's rows and position with another reset token, and commits nothing. */
+    private long computeUidValidityAfterRollback(long wallSeconds) {
+        return readAliceGroup(stored -> {
+            RowReader reader = new RowReader() {
+                @Override
+                public ByteString getValue(ByteString key) {
+                    return stored.getValue(Key.fromBytes(key));
+                }
+
+                @Override
+                public QueryResult scanRows(Scan scan) {
+                    return stored.scanPage(scan);
+                }
+            };
+            Transaction transaction = new BufferedTransaction(aliceGroupId, () -> new ReadVersion(stored.getPosition(), stored.getHistoryId(), 1), reader);
+            new AccountProcedure().execute(transaction, AccountCall.newBuilder().setWallMillis(wallSeconds * 1_000).build().toByteString());
+            return Tables.getAccount(transaction).getLastUidValidity();
+        });
     }
 
     private void restoreRows(List<Row> rows) {

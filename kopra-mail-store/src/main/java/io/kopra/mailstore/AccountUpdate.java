@@ -126,8 +126,11 @@ final class AccountUpdate {
         return new FolderUpdate(transaction, account, folder);
     }
 
+    /** Adds the elapsed seconds too, because after a rollback the position does not count the undone commits. */
     private long allocateUidValidity(long step) {
-        account.setLastUidValidity(Math.max(wallSeconds, account.getLastUidValidity()) + step);
+        long elapsedSeconds = Math.max(0, wallSeconds - account.getUidValiditySeconds());
+        account.setUidValiditySeconds(account.getUidValiditySeconds() + elapsedSeconds);
+        account.setLastUidValidity(account.getLastUidValidity() + elapsedSeconds + step);
         account.setUidValidityPosition(transaction.getPosition());
         return account.getLastUidValidity();
     }

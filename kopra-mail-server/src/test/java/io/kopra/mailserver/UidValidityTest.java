@@ -1,22 +1,22 @@
 package io.kopra.mailserver;
 
-import io.kopra.mailstore.proto.AccountCall;
-import io.kopra.mailstore.AccountProcedure;
-import io.kopra.api.BufferedTransaction;
-import com.google.protobuf.ByteString;
-import io.kopra.api.Key;
-import io.kopra.api.proto.QueryResult;
-import io.kopra.api.ReadVersion;
-import io.kopra.api.RowReader;
-import io.kopra.api.proto.Scan;
-import io.kopra.mailstore.Tables;
-import io.kopra.api.Transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.kopra.api.BufferedTransaction;
+import io.kopra.api.Key;
 import io.kopra.api.ReadTransaction;
+import io.kopra.api.ReadVersion;
+import io.kopra.api.RowReader;
+import io.kopra.api.Transaction;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
+import io.kopra.api.proto.Scan;
+import io.kopra.mailstore.AccountProcedure;
+import io.kopra.mailstore.Tables;
+import io.kopra.mailstore.proto.AccountCall;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -133,7 +133,8 @@ class UidValidityTest extends ServerFixture {
         }
         long wallSeconds = readUidValidity(client, "f19") - 10;
 
-        assertThat(computeUidValidityAfterRollback(wallSeconds + 1)).isGreaterThan(computeUidValidityAfterRollback(wallSeconds));
+        assertThat(computeUidValidityAfterRollback(wallSeconds + 1))
+                .isGreaterThan(computeUidValidityAfterRollback(wallSeconds));
     }
 
     /** Runs the procedure on Alice's rows and position with another reset token, and commits nothing. */
@@ -150,8 +151,15 @@ class UidValidityTest extends ServerFixture {
                     return stored.scanPage(scan);
                 }
             };
-            Transaction transaction = new BufferedTransaction(aliceGroupId, () -> new ReadVersion(stored.getPosition(), stored.getHistoryId(), 1), reader);
-            new AccountProcedure().execute(transaction, AccountCall.newBuilder().setWallMillis(wallSeconds * 1_000).build().toByteString());
+            Transaction transaction = new BufferedTransaction(
+                    aliceGroupId, () -> new ReadVersion(stored.getPosition(), stored.getHistoryId(), 1), reader);
+            new AccountProcedure()
+                    .execute(
+                            transaction,
+                            AccountCall.newBuilder()
+                                    .setWallMillis(wallSeconds * 1_000)
+                                    .build()
+                                    .toByteString());
             return Tables.getAccount(transaction).getLastUidValidity();
         });
     }

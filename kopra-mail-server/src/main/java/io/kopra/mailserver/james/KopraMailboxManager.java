@@ -110,6 +110,11 @@ public final class KopraMailboxManager extends StoreMailboxManager {
         return EnumSet.complementOf(EnumSet.of(MailboxCapabilities.Quota));
     }
 
+    @Override
+    public EnumSet<MessageCapabilities> getSupportedMessageCapabilities() {
+        return EnumSet.of(MessageCapabilities.UniqueID);
+    }
+
     /**
      * Stores {@code content} in the INBOX of {@code user} with one commit and no read, unless {@code digest} has been
      * delivered. Without a Message-ID or Received field, equal bytes may be two messages, so the digest is ignored.

@@ -1,6 +1,6 @@
 # slow_poll_refuses_unary_calls
 
-**Found by** the [measurements of unary overloads](../overload.md#unary-calls-measured-against-the-target). **Open.**
+**Found by** the [measurements of unary overloads](../overload.md#unary-calls-measured-against-the-target). **Fixed** in 0.6.0.
 
 **Symptom.** At about half of a node's capacity, some unary gRPC calls get `OVERLOADED` in single seconds. This was first seen up to 9 s after an overload, and taken for a slow
 recovery, but it needs no overload. A refused call has no effect, and can be retried.
@@ -24,6 +24,18 @@ new clusters each. An overload was 28,000 calls a second, for 10 s in the first 
 and the 17,562 refusals followed; `sheddings_total` was not read there. Longer polls probably delay the event loop enough for the node to count as slow. That is not verified, and the sample is small: one warm cluster
 that switched between the two rules had the same goodput with both in seven overloads each, and no error but `OVERLOADED`. There, a bucket of half the size and rate ran empty after two of seven overloads.
 
-**Untried.** Refill the bucket only after a second without a slow poll, so that a lasting overload gets exactly the present rule. Any attempt must also compare `sheddings_total` in long overloads, after the node's first minute.
+**Fix.** A slow poll refuses calls only during an overload. That starts when consecutive polls have been slow for 500 ms, or with a refusal for backlog or memory, and ends after 1 s without a refusal.
+So a lasting overload gets the former rule.
 
-**Test.** `UnaryCallShedderTest.admitsASmallBurstDespiteAPause` pauses one poll of an idle node, which then refuses 244 of 500 calls. It passes with the token bucket.
+The first version ignored the other refusals, and ended an overload after 500 ms. It lost a quarter of the goodput, probably because it kept leaving the overload state and admitting long polls.
+Both were changed at once. Each version alternated with the former rule on three new clusters, set up as above but with 400 connections and 18,000 calls a second for 20 s.
+
+| | Former rule | New rule |
+|---|---|---|
+| First version: goodput a second | 8,900; 12,500; 10,100 | 7,300; 9,000; 7,500 |
+| Final version: goodput a second | 9,300; 9,200; 9,900 | 9,100; 9,800; 10,000 |
+| Final version: refusals in 9 s at 6,000, with a pause of 200 ms | 1,111; 1,028; 142 | 1,685; 0; 0 |
+
+No node shed its shards, but each overload was within about the node's first minute. The 1,685 refusals were not traced. The rule for the event loop's backlog is unchanged, and a pause of 200 ms can trigger it.
+
+**Tests.** `UnaryCallShedderTest.admitsASmallBurstDespiteAPause`, in which the former rule refused 244 of 500 calls, and `refusesCallsOnceEveryPollHasBeenSlowForLong`.

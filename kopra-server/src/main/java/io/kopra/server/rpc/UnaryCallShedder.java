@@ -28,7 +28,10 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
     /** A poll that takes longer than this to read its sockets is slow. During an overload, it refuses its remaining calls. */
     static final long MAX_POLL_NANOS = Duration.ofMillis(40).toNanos();
 
-    /** An overload starts once every poll has been slow for this long, and ends after this long without a refusal. */
+    /** An overload ends after this long without a refusal. It spans two of the sockets' pauses. */
+private static final long RECOVERY_NANOS = Duration.ofSeconds(1).toNanos();
+
+/** An overload starts once every poll has been slow for this long, or with a refusal for another cause. */
     static final long OVERLOAD_NANOS = Duration.ofMillis(500).toNanos();
 
     /** A poll admits at least this many calls, so that a pause of a lightly loaded node refuses none. */
@@ -89,7 +92,8 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
         if (!isLast
                 && PATH.contentEquals(headers.path())
                 && (!POLL.get().admitCall(context) || requests.isBacklogged() || isMemoryLow.getAsBoolean())) {
-            http2.connection().stream(streamId).setProperty(requestIdKey, OptionalLong.empty());
+            POLL.get().recordRefusal();
+http2.connection().stream(streamId).setProperty(requestIdKey, OptionalLong.empty());
         } else {
             super.onHeadersRead(context, streamId, headers, dependency, weight, isExclusive, padding, isLast);
         }
@@ -187,12 +191,10 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
             }
             long nowNanos = System.nanoTime();
             boolean isOverloaded = nowNanos - overloadEndNanos < 0 || nowNanos - delayStartNanos >= OVERLOAD_NANOS;
-            if (!isOverloaded || nowNanos - startNanos < MAX_POLL_NANOS) {
-                return true;
+            return !isOverloaded || nowNanos - startNanos < MAX_POLL_NANOS;
             }
-            overloadEndNanos = nowNanos + OVERLOAD_NANOS;
-            return false;
-        }
+
+void recordRefusal() { overloadEndNanos = System.nanoTime() + RECOVERY_NANOS; }
 
         private void finishPoll() {
             wasPreviousPollSlow = callCount > MIN_CALLS_PER_POLL && System.nanoTime() - startNanos >= MAX_POLL_NANOS;

@@ -80,6 +80,11 @@ class NodeProcessTest {
     }
 
     @Test
+void loadsTheJdksNativeLibrariesAtItsStart() throws Exception {
+assertThat(Files.readString(Path.of("/proc/" + process.pid() + "/maps"))).contains("libextnet.so", "libmanagement_ext.so");
+}
+
+@Test
     void haltsWhenAThreadThrows() throws Exception {
         process.getOutputStream().write('\n');
         process.getOutputStream().flush();

@@ -1,8 +1,8 @@
 package io.kopra.server;
 
-import io.kopra.server.procedure.Installation;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.metrics.LogFormatter;
+import io.kopra.server.procedure.Installation;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.security.Security;
@@ -28,8 +28,8 @@ public final class NodeProcess {
     public static void run(NodeConfig config) throws IOException, InterruptedException {
         LogFormatter.installHandler(config.nodeName());
         configureLibraries();
-Installation.preloadJdkFiles();
-NodeServer server = NodeServer.start(config);
+        Installation.preloadJdkFiles();
+        NodeServer server = NodeServer.start(config);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(server), "kopra-shutdown"));
         LOGGER.info("The node has started: pid=" + ProcessHandle.current().pid());

@@ -80,11 +80,12 @@ class NodeProcessTest {
     }
 
     @Test
-void loadsTheJdksNativeLibrariesAtItsStart() throws Exception {
-assertThat(Files.readString(Path.of("/proc/" + process.pid() + "/maps"))).contains("libextnet.so", "libmanagement_ext.so");
-}
+    void loadsTheJdksNativeLibrariesAtItsStart() throws Exception {
+        assertThat(Files.readString(Path.of("/proc/" + process.pid() + "/maps")))
+                .contains("libextnet.so", "libmanagement_ext.so");
+    }
 
-@Test
+    @Test
     void haltsWhenAThreadThrows() throws Exception {
         process.getOutputStream().write('\n');
         process.getOutputStream().flush();

@@ -58,7 +58,7 @@ public final class ChildMain {
     /** The arguments are the socket file, the procedure timeout, whether the process stays when idle, and the jars. */
     public static void main(String[] arguments) throws IOException {
         Installation.preloadJdkFiles();
-ChildMain child = new ChildMain(arguments);
+        ChildMain child = new ChildMain(arguments);
         child.exitAfterTask(child::acceptCalls);
         child.exitAfterTask(child::timeCalls);
         // The node never writes to standard input, which closes however the node ends.

@@ -1,21 +1,21 @@
 package io.kopra.server.procedure;
 
-import java.security.NoSuchAlgorithmException;
-import javax.crypto.Cipher;
-import java.util.TimeZone;
-import java.lang.foreign.Linker;
-import java.lang.management.ManagementFactory;
-import java.util.zip.Inflater;
-import java.nio.channels.SocketChannel;
-import java.io.IOException;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import java.io.File;
+import java.io.IOException;
+import java.lang.foreign.Linker;
+import java.lang.management.ManagementFactory;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TimeZone;
 import java.util.stream.Stream;
+import java.util.zip.Inflater;
+import javax.crypto.Cipher;
 
 /** The files that the start of a child process needs, with their modification times when the node started. */
 public final class Installation {
@@ -26,21 +26,23 @@ public final class Installation {
     }
 
     /**
- * Makes the JDK load the native libraries and data files that it would otherwise open at their first use. After an
- * update has deleted them, that use would throw an {@link Error}.
- */
-public static void preloadJdkFiles() throws IOException {
-SocketChannel.open().close();
-new Inflater().close();
-var _ = ManagementFactory.getThreadMXBean();
-var _ = Linker.nativeLinker().defaultLookup();
-var _ = TimeZone.getTimeZone("Europe/London").toZoneId().getRules();
-try {
-var _ = Cipher.getMaxAllowedKeyLength("AES");
-} catch (NoSuchAlgorithmException e) { throw new IOException("Cannot load the JDK's cryptography policy", e); }
-}
+     * Makes the JDK load the native libraries and data files that it would otherwise open at their first use. After an
+     * update has deleted them, that use would throw an {@link Error}.
+     */
+    public static void preloadJdkFiles() throws IOException {
+        SocketChannel.open().close();
+        new Inflater().close();
+        var _ = ManagementFactory.getThreadMXBean();
+        var _ = Linker.nativeLinker().defaultLookup();
+        var _ = TimeZone.getTimeZone("Europe/London").toZoneId().getRules();
+        try {
+            var _ = Cipher.getMaxAllowedKeyLength("AES");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IOException("Cannot load the JDK's cryptography policy", e);
+        }
+    }
 
-static Installation readCurrentInstallation() {
+    static Installation readCurrentInstallation() {
         Path javaHome = Path.of(System.getProperty("java.home"));
         Stream<Path> jars = Splitter.on(File.pathSeparatorChar)
                 .splitToStream(System.getProperty("java.class.path"))

@@ -29,9 +29,9 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
     static final long MAX_POLL_NANOS = Duration.ofMillis(40).toNanos();
 
     /** An overload ends after this long without a refusal. It spans two of the sockets' pauses. */
-private static final long RECOVERY_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long RECOVERY_NANOS = Duration.ofSeconds(1).toNanos();
 
-/** An overload starts once every poll has been slow for this long, or with a refusal for another cause. */
+    /** An overload starts once every poll has been slow for this long, or with a refusal for another cause. */
     static final long OVERLOAD_NANOS = Duration.ofMillis(500).toNanos();
 
     /** A poll admits at least this many calls, so that a pause of a lightly loaded node refuses none. */
@@ -93,7 +93,7 @@ private static final long RECOVERY_NANOS = Duration.ofSeconds(1).toNanos();
                 && PATH.contentEquals(headers.path())
                 && (!POLL.get().admitCall(context) || requests.isBacklogged() || isMemoryLow.getAsBoolean())) {
             POLL.get().recordRefusal();
-http2.connection().stream(streamId).setProperty(requestIdKey, OptionalLong.empty());
+            http2.connection().stream(streamId).setProperty(requestIdKey, OptionalLong.empty());
         } else {
             super.onHeadersRead(context, streamId, headers, dependency, weight, isExclusive, padding, isLast);
         }
@@ -192,9 +192,11 @@ http2.connection().stream(streamId).setProperty(requestIdKey, OptionalLong.empty
             long nowNanos = System.nanoTime();
             boolean isOverloaded = nowNanos - overloadEndNanos < 0 || nowNanos - delayStartNanos >= OVERLOAD_NANOS;
             return !isOverloaded || nowNanos - startNanos < MAX_POLL_NANOS;
-            }
+        }
 
-void recordRefusal() { overloadEndNanos = System.nanoTime() + RECOVERY_NANOS; }
+        void recordRefusal() {
+            overloadEndNanos = System.nanoTime() + RECOVERY_NANOS;
+        }
 
         private void finishPoll() {
             wasPreviousPollSlow = callCount > MIN_CALLS_PER_POLL && System.nanoTime() - startNanos >= MAX_POLL_NANOS;

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
 import io.kopra.api.KopraException;
-import io.kopra.api.Positions;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.BackupState;
@@ -14,7 +13,6 @@ import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.GroupRestore;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ListedGroup;
-import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.RestoreGroups;
 import io.kopra.api.proto.Shard;
@@ -62,9 +60,6 @@ public record BackupRestorer(
             throw new BackupException("NOT_FOUND", "The backup has no group " + groupId);
         }
         RestoreGroups.Builder settings = createSettings(runId, groupId);
-        if (isOtherCluster()) {
-            settings.getTemplateBuilder().setMinPosition(chooseMinPosition());
-        }
         if (!targetGroupId.equals(groupId)) {
             settings.getTemplateBuilder().setIsFromOtherGroup(true);
         }
@@ -103,11 +98,6 @@ public record BackupRestorer(
                 }
             }
             BackupVerifier.verifyBackup(backup, runner, progressPrinter);
-            if (isOtherCluster()) {
-                control.submitChange(MembershipChange.newBuilder()
-                        .setMinPosition(chooseMinPosition())
-                        .build());
-            }
         }
         boolean wasRestoring = control.fetchCurrentMap().getBackup().getIsRestoring();
         startGeneration(settings);
@@ -326,11 +316,6 @@ public record BackupRestorer(
                 .asLong();
         return RestoreGroups.newBuilder()
                 .setTemplate(RestoreChunk.newBuilder().setRestoreId(restoreId).setIsFromOtherGroup(isOtherCluster()));
-    }
-
-    private long chooseMinPosition() {
-        return Positions.chooseRestorePosition(
-                System.currentTimeMillis(), backup.getManifest().getHighestClientPosition());
     }
 
     private boolean isOtherCluster() {

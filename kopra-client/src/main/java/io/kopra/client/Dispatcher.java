@@ -82,29 +82,27 @@ final class Dispatcher implements NodeEndpoint.Listener {
     CompletableFuture<RetryState> submitRequest(Request request, Deadline deadline) {
         Request boundedRequest = positions.applyKnownPosition(request);
         CompletableFuture<RetryState> completion = submitUnchangedRequest(boundedRequest, deadline);
-        long knownPosition = boundedRequest.getRead().getPosition();
-        if (knownPosition == request.getRead().getPosition()) {
+        if (boundedRequest.getRead().getConsistency() != Consistency.AT_LEAST) {
             return completion;
         }
-        return completion.thenCompose(state -> state.getResponse().getError().getCode() == ErrorCode.INVALID_REQUEST
-                ? retryIfPositionIsLost(request, knownPosition, state, deadline)
+        long minPosition = boundedRequest.getRead().getPosition();
+        // A node answers below minPosition only with a current read, so the group has lost that position.
+        return completion.thenCompose(state -> !state.getResponse().hasError()
+                        && state.getResponse().getPosition() < minPosition
+                        && minPosition != request.getRead().getPosition()
+                ? replaceLostPosition(request.getGroupId(), minPosition, deadline)
+                        .thenApply(unused -> state)
                 : CompletableFuture.completedFuture(state));
     }
 
-    /** A current read below {@code knownPosition} proves that a rollback of the cluster has lost that position. */
-    private CompletableFuture<RetryState> retryIfPositionIsLost(
-            Request request, long knownPosition, RetryState refusal, Deadline deadline) {
-        Request currentRead = request.toBuilder()
-                .setRead(ReadRequest.newBuilder().setConsistency(Consistency.CURRENT))
-                .build();
-        return submitUnchangedRequest(currentRead, deadline).thenCompose(state -> {
-            Response response = state.getResponse();
-            if (response.hasError() || response.getPosition() >= knownPosition) {
-                return CompletableFuture.completedFuture(refusal);
-            }
-            positions.replaceLostPosition(request.getGroupId(), knownPosition, response.getPosition());
-            return submitUnchangedRequest(positions.applyKnownPosition(request), deadline);
-        });
+    /** The current read covers the responses before it, which {@code lostPosition} has kept out of {@link #positions}. */
+    private CompletableFuture<Void> replaceLostPosition(String groupId, long lostPosition, Deadline deadline) {
+        if (!positions.tryStartReplacement(groupId)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return submitUnchangedRequest(Requests.createRead(groupId, ReadRequest.getDefaultInstance()), deadline)
+                .thenAccept(state -> positions.finishReplacement(
+                        groupId, lostPosition, !state.getResponse().hasError()));
     }
 
     private CompletableFuture<RetryState> submitUnchangedRequest(Request request, Deadline deadline) {

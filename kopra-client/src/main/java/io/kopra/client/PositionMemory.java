@@ -3,7 +3,10 @@ package io.kopra.client;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.Request;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -29,9 +32,15 @@ final class PositionMemory {
     private long[] previousSlots = new long[2 * MIN_SLOT_COUNT];
     private int currentGroupCount;
 
+    /** For each group whose position is being replaced, the highest one that was recorded meanwhile. */
+    private final Map<String, Long> replacementPositions = new HashMap<>();
+
     synchronized void recordPosition(String groupId, long position) {
         if (position == 0) {
             return;
+        }
+        if (replacementPositions.containsKey(groupId)) {
+            replacementPositions.merge(groupId, position, Math::max);
         }
         long hash = computeHash(groupId);
         int index = findSlot(currentSlots, hash);
@@ -52,9 +61,15 @@ final class PositionMemory {
         }
     }
 
-    /** Replaces the group's position by {@code position} if it is still {@code lostPosition}. */
-    synchronized void replaceLostPosition(String groupId, long lostPosition, long position) {
-        if (getPosition(groupId) != lostPosition) {
+    /** Starts to collect the positions that replace a lost one. Returns false if that has begun already. */
+    synchronized boolean tryStartReplacement(String groupId) {
+        return replacementPositions.putIfAbsent(groupId, 0L) == null;
+    }
+
+    /** Replaces the group's position if it is still {@code lostPosition}, and a current read has succeeded since the start. */
+    synchronized void finishReplacement(String groupId, long lostPosition, boolean hasCurrentRead) {
+        long position = Objects.requireNonNull(replacementPositions.remove(groupId));
+        if (!hasCurrentRead || getPosition(groupId) != lostPosition) {
             return;
         }
         long hash = computeHash(groupId);

@@ -15,7 +15,7 @@ public record ReadMode(Consistency consistency, long position, long historyId) {
      */
     public static final ReadMode SNAPSHOT = new ReadMode(Consistency.SNAPSHOT, 0, HistoryIds.NONE);
 
-    /** A committed state at {@code position} or later. */
+    /** A committed state at {@code position} or later. If the group is below that position, as after a loss of data, its latest state. */
     public static ReadMode requireAtLeast(long position) {
         return new ReadMode(Consistency.AT_LEAST, position, HistoryIds.NONE);
     }

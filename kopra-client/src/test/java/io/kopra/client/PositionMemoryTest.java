@@ -25,6 +25,19 @@ class PositionMemoryTest {
                 .allMatch(index -> getKnownPosition("group-" + index) == index);
     }
 
+    @Test
+    void keepsACommitThatIsAcknowledgedWhileALostPositionIsReplaced() {
+        memory.recordPosition("group", 1_000);
+        assertThat(memory.tryStartReplacement("group")).isTrue();
+        memory.recordPosition("group", 4);
+        memory.recordPosition("group", 3);
+        assertThat(getKnownPosition("group")).isEqualTo(1_000);
+
+        memory.finishReplacement("group", 1_000, /* hasCurrentRead= */ true);
+
+        assertThat(getKnownPosition("group")).isEqualTo(4);
+    }
+
     private long getKnownPosition(String groupId) {
         Request read = Requests.createRead(
                 groupId, ReadMode.SNAPSHOT.createRequestBuilder().build());

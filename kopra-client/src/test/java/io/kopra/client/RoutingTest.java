@@ -170,9 +170,8 @@ class RoutingTest extends FakeClusterFixture {
                 ReadRequest.newBuilder().setConsistency(Consistency.SNAPSHOT).build();
         home.handler = request -> Response.newBuilder().setPosition(1_000).build();
         client.executeRead(GROUP, read, TIMEOUT);
-        home.handler = request -> request.getRead().getPosition() > restoredPosition
-                ? createError(ErrorCode.INVALID_REQUEST)
-                : Response.newBuilder().setPosition(restoredPosition).build();
+        home.handler =
+                request -> Response.newBuilder().setPosition(restoredPosition).build();
 
         client.executeRead(GROUP, read, TIMEOUT);
         home.requests.clear();

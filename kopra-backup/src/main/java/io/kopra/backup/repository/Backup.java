@@ -70,7 +70,6 @@ public final class Backup {
                             .setRowCount(group.getRowCount())
                             .setTotalBytes(group.getStoredBytes())
                             .setUncompressedBytes(group.getSizeBytes())
-                            .setHighestClientPosition(group.getClientPosition())
                             .build());
         }
     }
@@ -80,8 +79,6 @@ public final class Backup {
                 .setRowCount(manifest.getRowCount() + totals.getRowCount())
                 .setTotalBytes(manifest.getTotalBytes() + totals.getTotalBytes())
                 .setWrittenBytes(manifest.getWrittenBytes() + totals.getWrittenBytes())
-                .setUncompressedBytes(manifest.getUncompressedBytes() + totals.getUncompressedBytes())
-                .setHighestClientPosition(
-                        Math.max(manifest.getHighestClientPosition(), totals.getHighestClientPosition()));
+                .setUncompressedBytes(manifest.getUncompressedBytes() + totals.getUncompressedBytes());
     }
 }

@@ -3,7 +3,6 @@ package io.kopra.cli.admin;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
-import io.kopra.api.Positions;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
@@ -56,8 +55,7 @@ public final class ClusterInitializer {
     /** The outcome. {@code initializedNodeCount} is 0 if the cluster existed. */
     public record Result(String clusterId, int nodeCount, int initializedNodeCount) {}
 
-    private record Progress(
-            String clusterId, long positionOffset, String shardMapHash, Set<String> initializedAddresses) {}
+    private record Progress(String clusterId, String shardMapHash, Set<String> initializedAddresses) {}
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
     private static final int MAX_LISTED_FAILURES = 10;
@@ -97,8 +95,7 @@ public final class ClusterInitializer {
             throw new CommandException("CLUSTER_MISMATCH", "The nodes belong to different clusters: " + clusterIds);
         }
         if (clusterIds.isEmpty()) {
-            ShardMap shardMap = createShardMap(
-                    UUID.randomUUID().toString(), Positions.chooseInitialOffset(System.currentTimeMillis()), members);
+            ShardMap shardMap = createShardMap(UUID.randomUUID().toString(), members);
             return sendShardMap(shardMap, emptyMembers, new HashSet<>());
         }
         String clusterId = clusterIds.iterator().next();
@@ -106,7 +103,7 @@ public final class ClusterInitializer {
             return new Result(clusterId, members.size(), 0);
         }
         Progress progress = Json.readFile(progressFile, Progress.class);
-        ShardMap shardMap = createShardMap(clusterId, progress.positionOffset(), members);
+        ShardMap shardMap = createShardMap(clusterId, members);
         if (!computeHash(shardMap).equals(progress.shardMapHash())) {
             throw new CommandException(
                     "CLUSTER_MISMATCH",
@@ -134,8 +131,7 @@ public final class ClusterInitializer {
 
     private Result sendShardMap(ShardMap shardMap, List<Member> receivers, Set<String> initializedAddresses)
             throws IOException {
-        Progress progress = new Progress(
-                shardMap.getClusterId(), shardMap.getPositionOffset(), computeHash(shardMap), initializedAddresses);
+        Progress progress = new Progress(shardMap.getClusterId(), computeHash(shardMap), initializedAddresses);
         Json.writeFile(progressFile, progress);
         var results = admin.callMembers(receivers, address -> admin.initializeNode(address, shardMap, timeout));
         results.stream()
@@ -160,16 +156,14 @@ public final class ClusterInitializer {
         return members;
     }
 
-    private ShardMap createShardMap(String clusterId, long positionOffset, List<Member> members) {
+    private ShardMap createShardMap(String clusterId, List<Member> members) {
         List<Site> sites = layout.addressesBySite().keySet().stream()
                 .map(name -> Site.newBuilder()
                         .setName(name)
                         .setIsWitnessOnly(layout.witnessOnlySites().contains(name))
                         .build())
                 .toList();
-        return ShardMaps.createShardMap(clusterId, sites, members, layout.shardCount()).toBuilder()
-                .setPositionOffset(positionOffset)
-                .build();
+        return ShardMaps.createShardMap(clusterId, sites, members, layout.shardCount());
     }
 
     private static String computeHash(ShardMap shardMap) {

@@ -433,7 +433,7 @@ public final class NodeCommand {
                     .count();
             return """
                     Nothing was changed. %d of %d shards have lost a majority, and %d of them every replica. In those shards:
-                    - acknowledged commits that only the lost nodes held are lost, and positions jump;
+                    - acknowledged commits that only the lost nodes held are lost, and positions can repeat;
                     - a group whose full replicas are all lost comes back empty;
                     - queued messages to or from their groups may be lost or applied twice.
                     The survivors are %s. If a node that you have added or used as a replacement is missing, start it and do not go on.

@@ -13,7 +13,6 @@ import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
-import io.kopra.api.Positions;
 import io.kopra.api.StreamedValue;
 import io.kopra.api.Transaction;
 import io.kopra.api.TransactionId;
@@ -441,7 +440,7 @@ class BackupRestoreTest {
                         exception -> assertThat(
                                         exception.getError().getMessage().length())
                                 .isLessThanOrEqualTo(Limits.MAX_ERROR_MESSAGE_CHARS));
-        commitChunk(client, "tenant", RestoreChunk.newBuilder().setMinPosition(Positions.MAX_MIN_POSITION));
+
         cluster.runBackupCommand(0, "create", file);
 
         try (TestCluster newCluster = new TestCluster(directory, "new")) {

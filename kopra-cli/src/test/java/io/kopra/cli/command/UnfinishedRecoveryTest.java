@@ -67,7 +67,7 @@ class UnfinishedRecoveryTest {
                 new AdminClient(new ClientConfig("c", Map.of("c", List.of("c1.invalid:1")), null, Map.of()))) {
             MembershipAdmin admin = new MembershipAdmin(client, Duration.ZERO);
             assertThatThrownBy(() -> command.createChange(admin, view))
-                    .hasMessageContainingAll("1 of 1 shards have lost a majority", "positions jump");
+                    .hasMessageContainingAll("1 of 1 shards have lost a majority", "positions can repeat");
 
             command.acceptsDataLoss = true;
 

@@ -30,17 +30,6 @@ public final class BackgroundRepair {
     /** Bounds the pause of one step. After a stream most changes need no repair, so the pacer hardly limits them. */
     private static final int MAX_CHANGES_PER_STEP = 320;
 
-    /** The requests that resolve {@link WorkKind#JUMP_ENTRY}. */
-    public interface JumpEntryRequests {
-        boolean hasCapacity();
-
-        /** Does nothing if the group has a pending request, or no longer needs the entry. */
-        void startBackgroundRequest(String groupId);
-
-        /** Returns the number of queued and pending requests that no read has started. */
-        int countBackgroundRequests();
-    }
-
     private static final class Repair {
         final WorkKind kind;
         final long commitPosition;
@@ -66,7 +55,6 @@ public final class BackgroundRepair {
     private final Repairer repairer;
     private final SnapshotReceiver snapshots;
     private final BacklogReader backlog;
-    private final JumpEntryRequests jumpEntries;
     private final Map<WorkKind, Consumer<Replica>> handlers;
     private final RepairPacer pacer;
     private final LiveLatency liveLatency;
@@ -86,7 +74,7 @@ public final class BackgroundRepair {
 
     private long unreadOverdueNanos;
 
-    /** {@code handlers} has an entry for each kind other than {@code BEHIND}, {@code TAIL} and {@code JUMP_ENTRY}. */
+    /** {@code handlers} has an entry for each kind other than {@code BEHIND} and {@code TAIL}. */
     public BackgroundRepair(
             NodeRuntime runtime,
             Topology topology,
@@ -101,7 +89,6 @@ public final class BackgroundRepair {
             LogStream stream,
             SnapshotReceiver snapshots,
             BacklogReader backlog,
-            JumpEntryRequests jumpEntries,
             Map<WorkKind, Consumer<Replica>> handlers) {
         this.runtime = runtime;
         this.topology = topology;
@@ -113,7 +100,6 @@ public final class BackgroundRepair {
         this.repairer = repairer;
         this.snapshots = snapshots;
         this.backlog = backlog;
-        this.jumpEntries = jumpEntries;
         this.handlers = handlers;
         this.pacer = pacer;
         this.liveLatency = liveLatency;
@@ -125,13 +111,10 @@ public final class BackgroundRepair {
 
     /**
      * Returns the number of groups that are behind, or whose overdue tail a recent pass has not resolved. Each
-     * unprocessed change of a backlog counts as a group, and so does each background request for a jump's entry.
+     * unprocessed change of a backlog counts as a group.
      */
     public long getLaggingGroupCount() {
-        return replicaLog.countLaggingGroups()
-                + estimateOverdueChanges()
-                + Math.max(tailCount, previousTailCount)
-                + jumpEntries.countBackgroundRequests();
+        return replicaLog.countLaggingGroups() + estimateOverdueChanges() + Math.max(tailCount, previousTailCount);
     }
 
     /** Like {@link #estimateUnreadChanges}, and 0 if it was that within the retry interval: under load a few are often unread. */
@@ -229,7 +212,7 @@ public final class BackgroundRepair {
             case BEHIND -> Integer.MAX_VALUE; // The pacer limits these.
             case TAIL -> 64;
             case OUTBOX -> 16;
-            case RETAINED, JUMP_ENTRY -> 4;
+            case RETAINED -> 4;
             case NON_PREFERRED_LEADER -> 2;
         };
     }
@@ -237,12 +220,9 @@ public final class BackgroundRepair {
     /** Returns whether the next step should follow soon. While a peer is down, few retained entries can be retired. */
     private boolean visitIndexedGroups(WorkKind kind, WorkIndexScan scan) {
         int count = getStepLimit(kind);
-        boolean hasDeferredGroup = false;
         for (String groupId; count > 0 && canStartWork(kind) && (groupId = scan.pollGroupId()) != null; count--) {
             VoterSet voters = topology.findVotersIfVoting(topology.computeShard(groupId));
-            if (kind == WorkKind.JUMP_ENTRY && (voters == null || !canCommitJumpEntry(voters))) {
-                hasDeferredGroup = true;
-            } else if (voters != null) {
+            if (voters != null) {
                 if (kind == WorkKind.BEHIND) {
                     pacer.chargeVisit();
                 }
@@ -255,12 +235,7 @@ public final class BackgroundRepair {
                 });
             }
         }
-        return count == 0 && !hasDeferredGroup && (kind != WorkKind.RETAINED || !hasSuspectedPeer());
-    }
-
-    /** A voter accepts these entries even if its disk is full, and they would then fill its WAL. */
-    private boolean canCommitJumpEntry(VoterSet voters) {
-        return voters.hasResponsiveMajority() && voters.getWritableSites(runtime.isDiskFull()) == voters.getLiveSites();
+        return count == 0 && (kind != WorkKind.RETAINED || !hasSuspectedPeer());
     }
 
     private boolean hasSuspectedPeer() {
@@ -289,11 +264,6 @@ public final class BackgroundRepair {
             case TAIL, RETAINED, OUTBOX -> countInFlight() < 2 * pacer.getWindow();
             // An election costs more than a repair and is less urgent, so it waits for the end of a catch-up.
             case NON_PREFERRED_LEADER -> countInFlight() < RepairPacer.MIN_WINDOW / 2 && !backlog.hasWaitingChange();
-            case JUMP_ENTRY ->
-                jumpEntries.hasCapacity()
-                        && !stream.isRunning()
-                        && countInFlight() < RepairPacer.MIN_WINDOW / 2
-                        && !backlog.hasWaitingChange();
         };
     }
 
@@ -308,8 +278,7 @@ public final class BackgroundRepair {
         }
         if (kind == WorkKind.BEHIND || kind == WorkKind.TAIL) {
             startRepair(kind, replica);
-        } else if (kind == WorkKind.JUMP_ENTRY) {
-            jumpEntries.startBackgroundRequest(replica.getGroupId());
+
         } else {
             Objects.requireNonNull(handlers.get(kind)).accept(replica);
         }

@@ -1,7 +1,6 @@
 package io.kopra.core.cluster;
 
 import io.kopra.core.model.ShardRecords;
-import java.util.BitSet;
 
 /**
  * The position jumps for which this node waits (journal/client-positions.md). Meanwhile it neither grants nor uses
@@ -9,7 +8,7 @@ import java.util.BitSet;
  * the jump.
  */
 public final class PendingJumps {
-    private final BitSet unconfirmedShards = new BitSet();
+
     private boolean isJumpRequired;
 
     /** Returns whether this node's shards may have lost commits, and no map has raised their positions since. */
@@ -21,24 +20,7 @@ public final class PendingJumps {
         isJumpRequired = isRequired;
     }
 
-    /** Notes that positions in {@code shards} have jumped, while a peer may still serve earlier ones under a lease. */
-    public void addUnconfirmedShards(BitSet shards) {
-        unconfirmedShards.or(shards);
-    }
-
-    public void confirmShards() {
-        unconfirmedShards.clear();
-    }
-
-    public boolean isUnconfirmed(int shard) {
-        return unconfirmedShards.get(shard);
-    }
-
-    public boolean isEmpty() {
-        return !isJumpRequired && unconfirmedShards.isEmpty();
-    }
-
-    public boolean blocksGroup(int shard, String groupId) {
-        return (isJumpRequired || isUnconfirmed(shard)) && !groupId.equals(ShardRecords.SYSTEM_GROUP_ID);
+    public boolean blocksGroup(String groupId) {
+        return isJumpRequired && !groupId.equals(ShardRecords.SYSTEM_GROUP_ID);
     }
 }

@@ -8,7 +8,6 @@ import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
-import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.BacklogPage;
@@ -21,7 +20,6 @@ import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -70,12 +68,6 @@ public final class LeaseGrantor {
 
     /** The grants that an earlier incarnation may have issued, to any site. */
     private final ConfirmedCountdown earlierGrants;
-
-    /** By member id, the grants under which a member that is not known to have {@link #jumpVersion} may serve old positions. */
-    private final Map<Integer, ConfirmedCountdown> grantsBeforeJump = new HashMap<>();
-
-    /** The latest shard map that has raised positions in a shard of this node. */
-    private long jumpVersion;
 
     private long lastReplyId;
 
@@ -157,7 +149,7 @@ public final class LeaseGrantor {
         // A holder that can send but not receive would otherwise hold up commits with grants that it cannot use.
         if (request.getAcknowledgedReplyId() >= holder.lastGrantingReplyId
                 && !request.getDeclinesGrant()
-                && topology.getPendingJumps().isEmpty()
+                && !topology.getPendingJumps().isJumpRequired()
                 && peerRecords.hasFencedEarlierIncarnations(peer.getMemberId(), reply.getHolderIncarnation())) {
             long grantNanos = runtime.intervals().getGrantNanos();
             holder.lastGrantingReplyId = lastReplyId;
@@ -250,13 +242,11 @@ public final class LeaseGrantor {
             }
         }
         formerGrants.values().removeIf(grant -> grant.countdown().measureLeftNanos() == 0);
-        confirmJumpIfSafe();
     }
 
     /** Counts the grants to each member that was a voter in {@code previous}, and is not now, as grants to its site. */
     public void handleNewMap(ShardMap previous) {
         ShardMap current = topology.getShardMap();
-        recordJumps(previous, current);
         for (int shard = 0; shard < current.getShardsCount(); shard++) {
             for (int site = 0; site < current.getSitesCount(); site++) {
                 int voterId = ShardRecords.getVoterId(previous.getShards(shard), site);
@@ -269,51 +259,11 @@ public final class LeaseGrantor {
         }
     }
 
-    /** A read at the new positions needs a majority that has confirmed the jump, which meets that of any older lease. */
-    private void recordJumps(ShardMap previous, ShardMap current) {
-        BitSet shards = new BitSet();
-        for (int shard = 0; shard < current.getShardsCount(); shard++) {
-            if (topology.findVoters(shard) != null
-                    && ClientPositions.computeShardOffset(previous, shard)
-                            != ClientPositions.computeShardOffset(current, shard)) {
-                shards.set(shard);
-            }
-        }
-        if (shards.isEmpty()) {
-            return;
-        }
-        jumpVersion = current.getVersion();
-        shards.stream()
-                .flatMap(shard ->
-                        previous.getShards(shard).getMemberIdsList().stream().mapToInt(Integer::intValue))
-                .filter(memberId -> memberId != topology.getMemberId())
-                .distinct()
-                .forEach(memberId -> {
-                    ConfirmedCountdown grant = getHolder(memberId).grant;
-                    grantsBeforeJump.put(
-                            memberId,
-                            (grant.measureLeftNanos() > earlierGrants.measureLeftNanos() ? grant : earlierGrants)
-                                    .copyCountdown());
-                });
-        topology.getPendingJumps().addUnconfirmedShards(shards);
-        confirmJumpIfSafe();
-    }
-
-    private void confirmJumpIfSafe() {
-        grantsBeforeJump.values().removeIf(grant -> grant.measureLeftNanos() == 0);
-        if (grantsBeforeJump.isEmpty()) {
-            topology.getPendingJumps().confirmShards();
-        }
-    }
-
     /** A former voter that knows of its replacement serves no more reads there, so a planned move waits for no lease. */
     public void recordAdoptedMap(int memberId, long shardMapVersion) {
         FormerGrant grant = formerGrants.get(memberId);
         if (grant != null && shardMapVersion >= grant.shardMapVersion()) {
             formerGrants.remove(memberId);
-        }
-        if (shardMapVersion >= jumpVersion && grantsBeforeJump.remove(memberId) != null) {
-            confirmJumpIfSafe();
         }
     }
 

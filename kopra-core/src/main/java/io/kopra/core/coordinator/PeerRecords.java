@@ -132,19 +132,6 @@ public final class PeerRecords {
         saveChanges();
     }
 
-    /** See {@link NodeRecord#getUndoneOffset}. */
-    public long getUndoneOffset() {
-        return identity.getUndoneOffset();
-    }
-
-    public void saveUndoneOffset(long undoneOffset) {
-        if (undoneOffset != identity.getUndoneOffset()) {
-            identity = identity.toBuilder().setUndoneOffset(undoneOffset).build();
-            isChanged = true;
-            saveChanges();
-        }
-    }
-
     /** See {@link NodeRecord#getNeedsResetToken}. */
     public boolean needsResetToken() {
         return identity.getNeedsResetToken();

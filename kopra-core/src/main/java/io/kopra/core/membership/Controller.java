@@ -165,8 +165,8 @@ final class Controller {
 
     /** A recovery needs all surviving members, so no later map exists then. Any other change could be replaced by one. */
     private ShardMap applyChange(ShardMap shardMap, MembershipChange change) {
-        ShardMap changed = OperatorChanges.applyChange(
-                shardMap, change, topology.getMemberId(), getWallMillis(), Runs.drawToken(runtime));
+        ShardMap changed =
+                OperatorChanges.applyChange(shardMap, change, topology.getMemberId(), Runs.drawToken(runtime));
         if (changed.getVersion() == shardMap.getVersion()) {
             return shardMap;
         }

@@ -8,13 +8,12 @@ import io.kopra.core.proto.JumpRequest;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** The members that have asked for the positions of their shards to jump. One map answers all of them. */
 final class JumpRequests {
     /** A member repeats its request, so an expired one has been answered or is from a stopped process. */
-    private record Request(long token, long undoneOffset, boolean isForced, long expiryNanos) {}
+    private record Request(long token, boolean isForced, long expiryNanos) {}
 
     private final NodeRuntime runtime;
     private final Map<Integer, Request> requestsByMemberId = new HashMap<>();
@@ -28,7 +27,6 @@ final class JumpRequests {
                 request.getMemberId(),
                 new Request(
                         request.getToken(),
-                        request.getUndoneOffset(),
                         request.getIsForced(),
                         runtime.getNowNanos() + runtime.intervals().leaseNanos()));
     }
@@ -40,7 +38,6 @@ final class JumpRequests {
             return shardMap;
         }
         MapEditor editor = new MapEditor(shardMap);
-        Map<Integer, Long> undoneOffsetsByShard = new TreeMap<>();
         for (Member member : shardMap.getMembersList()) {
             Request request = requestsByMemberId.get(member.getMemberId());
             if (request != null && request.token() != member.getJumpToken()) {
@@ -50,14 +47,9 @@ final class JumpRequests {
                 IntStream.range(0, shardMap.getShardsCount())
                         .filter(index -> ShardRecords.isStoredBy(
                                 shardMap.getShards(index), member.getSite(), member.getMemberId()))
-                        .forEach(index -> {
-                            undoneOffsetsByShard.merge(index, request.undoneOffset(), Math::max);
-                            editor.startGeneration(index, generation, request.isForced());
-                        });
+                        .forEach(index -> editor.startGeneration(index, generation, request.isForced()));
             }
         }
-        long wallMillis = runtime.environment().clock().getWallMillis();
-        undoneOffsetsByShard.forEach((index, undoneOffset) -> editor.raiseShardOffset(index, wallMillis, undoneOffset));
         return editor.buildMap();
     }
 }

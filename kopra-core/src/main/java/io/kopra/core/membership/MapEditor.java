@@ -1,40 +1,21 @@
 package io.kopra.core.membership;
 
-import io.kopra.api.Positions;
 import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the successor of a shard map. Each shard that it changes gets the new version as its epoch. */
 final class MapEditor {
-    private static final long RECOVERY_MARGIN = 20 * Positions.MIN_JUMP;
-
-    /** The smallest jump, in seconds of a million positions each. */
-    private static final long MIN_JUMP_SECONDS = 2;
-
-    /** Each of five voters may ask for a jump in the same second. A clock that is further behind the last jump is wrong. */
-    private static final long MAX_CLOCK_LAG_SECONDS = 5 * MIN_JUMP_SECONDS;
-
-    /** A smaller value is no Unix time: release 0.2.0 started positions at 0, and a host may boot with its clock at 0. */
-    private static final long MIN_VALID_SECONDS = 1_000_000_000;
-
-    /** 2027-01-01, from which the first jump of such a shard is measured. */
-    private static final long DEFAULT_START_SECONDS = 1_798_761_600;
-
-    /** Keeps message sequences, which have the time of a jump above bit 31, below 2^63. */
-    private static final long MAX_JUMP_SECONDS = 4_000_000_000L;
 
     private static final int MAX_REMOVED_ADDRESSES = 64;
 
@@ -45,7 +26,6 @@ final class MapEditor {
     private final List<String> removedAddresses;
     private int lastMemberId;
     private int recoveryMemberId;
-    private long positionOffset;
 
     MapEditor(ShardMap original) {
         this(original, original.getVersion() + 1);
@@ -59,7 +39,6 @@ final class MapEditor {
         removedAddresses = new ArrayList<>(original.getRemovedAddressesList());
         lastMemberId = original.getLastMemberId();
         recoveryMemberId = original.getRecoveryMemberId();
-        positionOffset = original.getPositionOffset();
     }
 
     List<Member> listMembers() {
@@ -154,16 +133,13 @@ final class MapEditor {
         shards.set(index, shards.get(index).toBuilder().setEpoch(version).build());
     }
 
-    /**
-     * The positions must also pass those of restores that no survivor knows of. A restore moves a group to the time in
-     * microseconds, or a few jumps above it if the backup's cluster had jumped.
-     */
-    void startRecovery(int index, long wallMillis) {
-        raiseShardOffset(index, wallMillis, 0);
-        Shard shard = shards.get(index);
-        long wallMicros = TimeUnit.SECONDS.toMicros(TimeUnit.MILLISECONDS.toSeconds(wallMillis));
-        long jump = Math.max(0, wallMicros - ClientPositions.computeShardOffset(original, shard)) + RECOVERY_MARGIN;
-        shards.set(index, addJump(shard, jump).setIsRecovering(true).build());
+    void startRecovery(int index) {
+        shards.set(
+                index,
+                shards.get(index).toBuilder()
+                        .setEpoch(version)
+                        .setIsRecovering(true)
+                        .build());
         setRecoverySources(
                 index, ShardRecords.streamCopySourceIds(shards.get(index)).boxed());
     }
@@ -186,62 +162,6 @@ final class MapEditor {
 
     void setRecoveryMemberId(int memberId) {
         recoveryMemberId = memberId;
-    }
-
-    void raisePositionOffset(long minPosition) {
-        long jump = Positions.computeJump(positionOffset, minPosition);
-        positionOffset += jump;
-        if (jump > 0) {
-            shards.replaceAll(shard -> addJump(shard, jump).build());
-        }
-    }
-
-    /**
-     * Starts an epoch whose positions pass those of every lost history of the shard, also if this map was rolled back: the
-     * offset advances with the time in microseconds, and no group commits that fast (journal/bugs/rollback_jumps_positions_backwards.md).
-     * They also pass {@code undoneOffset}, which is from another branch of the map, or 0.
-     */
-    void raiseShardOffset(int index, long wallMillis, long undoneOffset) {
-        Shard shard = shards.get(index);
-        long wallSeconds = Math.min(TimeUnit.MILLISECONDS.toSeconds(wallMillis), MAX_JUMP_SECONDS);
-        long startSeconds = getOffsetSeconds(shard);
-        long jumpSeconds;
-        long jump;
-        if (wallSeconds >= startSeconds - MAX_CLOCK_LAG_SECONDS) {
-            jumpSeconds = Math.max(startSeconds + MIN_JUMP_SECONDS, wallSeconds);
-            jump = TimeUnit.SECONDS.toMicros(jumpSeconds - startSeconds);
-        } else {
-            jumpSeconds = Math.max(shard.getJumpSeconds() + 1, wallSeconds);
-            jump = Positions.MIN_JUMP + Positions.chooseExtraJump(wallMillis);
-        }
-        if (undoneOffset > 0) {
-            jump += Math.max(0, undoneOffset - ClientPositions.computeShardOffset(original, shard))
-                    + Positions.MIN_JUMP;
-        }
-        shards.set(
-                index,
-                addJump(shard, jump)
-                        .setRecoveryCount(shard.getRecoveryCount() + 1)
-                        .setJumpSeconds(jumpSeconds)
-                        .build());
-    }
-
-    /** Returns the Unix time of the shard's last jump, or else of the cluster's creation. A restore changes neither. */
-    private long getOffsetSeconds(Shard shard) {
-        // The base offset includes the shard's jumps under earlier releases, which are no times.
-        long seconds = shard.getJumpSeconds() > 0
-                ? shard.getJumpSeconds()
-                : TimeUnit.MICROSECONDS.toSeconds(ClientPositions.computeBaseOffset(original, shard)
-                        - ClientPositions.computeEarlierJumps(shard));
-        return seconds < MIN_VALID_SECONDS ? DEFAULT_START_SECONDS : seconds;
-    }
-
-    /** The new epoch ends the leases under which a node with an older map would serve the earlier positions. */
-    private Shard.Builder addJump(Shard shard, long jump) {
-        return shard.toBuilder()
-                .setEpoch(version)
-                .setBaseOffset(ClientPositions.computeBaseOffset(original, shard))
-                .setJumpOffset(shard.getJumpOffset() + jump);
     }
 
     private Join.Builder createJoin(int site, int formerMemberId) {
@@ -277,8 +197,7 @@ final class MapEditor {
                 .clearRemovedAddresses()
                 .addAllRemovedAddresses(removedAddresses)
                 .setLastMemberId(lastMemberId)
-                .setRecoveryMemberId(recoveryMemberId)
-                .setPositionOffset(positionOffset);
+                .setRecoveryMemberId(recoveryMemberId);
         return edited.build().equals(original)
                 ? original
                 : edited.setVersion(version).build();

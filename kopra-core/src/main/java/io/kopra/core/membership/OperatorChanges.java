@@ -37,8 +37,7 @@ final class OperatorChanges {
      * @param token a random value for the generation and the reset token of each shard that loses commits
      * @throws KopraException with {@code INVALID_REQUEST} and the reason, if the change is refused
      */
-    static ShardMap applyChange(
-            ShardMap shardMap, MembershipChange change, int executorId, long wallMillis, long token) {
+    static ShardMap applyChange(ShardMap shardMap, MembershipChange change, int executorId, long token) {
         boolean isForced = shardMap.getRecoveryMemberId() != executorId
                 && ShardMaps.requiresForcedReconfiguration(shardMap, change);
         OperatorChanges changes =
@@ -49,9 +48,7 @@ final class OperatorChanges {
             case DECOMMISSION -> changes.retireNode(change.getDecommission(), MemberState.LEAVING);
             case REPLACE -> changes.replaceNode(change.getReplace());
             case DECLARE_LOST ->
-                changes.declareLost(
-                        Set.copyOf(change.getDeclareLost().getMemberIdsList()), executorId, wallMillis, token);
-            case MIN_POSITION -> changes.editor.raisePositionOffset(change.getMinPosition());
+                changes.declareLost(Set.copyOf(change.getDeclareLost().getMemberIdsList()), executorId, token);
             case DECLARE_ROLLBACK ->
                 IntStream.range(0, shardMap.getShardsCount())
                         .forEach(index -> changes.editor.startGeneration(index, token, true));
@@ -129,12 +126,12 @@ final class OperatorChanges {
                 .clearShardCount());
     }
 
-    private void declareLost(Set<Integer> lostIds, int executorId, long wallMillis, long token) {
+    private void declareLost(Set<Integer> lostIds, int executorId, long token) {
         if (lostIds.contains(executorId)) {
             throw createRefusal("Member %d is running, so it is not lost", executorId);
         }
         ShardRecords.listShardsLosingMajority(shardMap, lostIds).forEach(index -> {
-            editor.startRecovery(index, wallMillis);
+            editor.startRecovery(index);
             editor.startGeneration(index, token, true);
             hasStartedRecovery = true;
         });

@@ -275,16 +275,7 @@ final class Roles {
         recovered.dirtyReplicas().forEach(deadLetters::updateCount);
         forwarder = new Forwarder(runtime, topology, messenger, clocks);
         currentReads = new CurrentReads(
-                runtime,
-                localVoter,
-                messenger,
-                groupMessenger,
-                replicas,
-                replicaLog,
-                leases,
-                replicator,
-                repairer,
-                this::submitCall);
+                runtime, localVoter, messenger, groupMessenger, replicas, replicaLog, leases, replicator, repairer);
         placementPolicy = new PlacementPolicy(runtime, topology, leases);
         promotion = new ReaderPromotion(runtime, localVoter, leaderChoice, placementPolicy, this::submitCall);
         fullDiskBypass = new FullDiskBypass(runtime, localVoter, replicas, retention, this::submitCall);
@@ -309,7 +300,6 @@ final class Roles {
                 new LogStream(runtime, localVoter, standby, loadMonitor, pacer, catchUpQueries, pageApplier),
                 snapshotReceiver,
                 backlog,
-                currentReads.getJumpEntryRequests(),
                 Map.of(
                         WorkKind.RETAINED,
                         this::queryApplied,

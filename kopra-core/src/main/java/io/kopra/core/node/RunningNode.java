@@ -9,7 +9,6 @@ import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.MessageSender;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
-import io.kopra.core.cluster.PendingJumps;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.PeerRecords;
@@ -148,10 +147,9 @@ final class RunningNode implements Membership.Host {
         jumpRequester =
                 new JumpRequester(topology, messenger, peerRecords, runId, check, membership::handleJumpRequest);
         topology.getPendingJumps()
-                .setJumpRequired(check.requiresJump()
-                        || nodeRecord.getUndoneOffset() > 0
-                        || nodeRecord.getNeedsGeneration()
-                        || nodeRecord.getNeedsResetToken());
+                .setJumpRequired(
+                        check.requiresJump() || nodeRecord.getNeedsGeneration() || nodeRecord.getNeedsResetToken());
+
         check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::runTick);
         runtime.timers()
@@ -391,10 +389,7 @@ final class RunningNode implements Membership.Host {
     }
 
     private void receiveGroupMessage(MessageSender sender, ReplicaMessage message) {
-        PendingJumps jumps = topology.getPendingJumps();
-        if (!jumps.isEmpty()
-                && sender.memberId() != topology.getMemberId()
-                && jumps.blocksGroup(topology.computeShard(message.groupId()), message.groupId())) {
+        if (topology.getPendingJumps().blocksGroup(message.groupId()) && sender.memberId() != topology.getMemberId()) {
             return;
         }
         Replica cached = replicas.findReplica(message.groupId());

@@ -36,10 +36,7 @@ final class WitnessSkipping {
         GroupState state = replica.getState();
         for (Entry entry : entries) {
             // Witnesses route requests by the placement, and list the groups that are not deleted.
-            // A recovery from a lost majority takes the position offset from them.
             if (!entry.getState().getPlacement().equals(state.getPlacement())
-                    || entry.getState().getPositionOffset() != state.getPositionOffset()
-                    || entry.getState().getJumpOffset() != state.getJumpOffset()
                     || entry.getState().getIsDeleted() != state.getIsDeleted()) {
                 return 0;
             }

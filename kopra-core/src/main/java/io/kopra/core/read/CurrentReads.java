@@ -1,7 +1,5 @@
 package io.kopra.core.read;
 
-import io.kopra.api.proto.Response;
-import io.kopra.core.catchup.BackgroundRepair;
 import io.kopra.core.catchup.Repairer;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.VoterSet;
@@ -11,7 +9,6 @@ import io.kopra.core.model.Ballots;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Replicator;
-import io.kopra.core.proto.Call;
 import io.kopra.core.proto.ClockEvidence;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.LogId;
@@ -33,8 +30,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>That is so once it has committed a <i>barrier</i>, the highest accept that can have been committed. A reader with
  * leases takes the barrier from its own log and mark. Any other replica asks a majority for the ends of their logs.
- * After a position jump it must also have committed an entry with that jump, which no earlier position can follow.
  */
 public final class CurrentReads {
     private static final class Waiter {
@@ -76,7 +70,6 @@ public final class CurrentReads {
     private final LeaseHolder leases;
     private final Replicator replicator;
     private final Repairer repairer;
-    private final JumpEntries jumpEntries;
     private final ActiveGroups<List<Waiter>> waitersByGroup = new ActiveGroups<>();
     private final Map<Long, Waiter> waitersByQuery = new HashMap<>();
 
@@ -89,8 +82,7 @@ public final class CurrentReads {
             ReplicaLog replicaLog,
             LeaseHolder leases,
             Replicator replicator,
-            Repairer repairer,
-            BiConsumer<Call, Consumer<Response>> submitter) {
+            Repairer repairer) {
         this.runtime = runtime;
         this.localVoter = localVoter;
         this.messenger = messenger;
@@ -100,28 +92,6 @@ public final class CurrentReads {
         this.leases = leases;
         this.replicator = replicator;
         this.repairer = repairer;
-        jumpEntries = new JumpEntries(runtime, submitter, this::mayNeedJumpEntry, this::renewBarriers);
-        Consumer<Replica> enqueueIfNeeded = replica -> {
-            if (needsJumpEntry(replica)) {
-                jumpEntries.enqueueRequest(replica.getGroupId());
-            }
-        };
-        replicaLog.addCommitListener((replica, _) -> enqueueIfNeeded.accept(replica));
-        replicaLog.addInstallListener(enqueueIfNeeded);
-    }
-
-    public BackgroundRepair.JumpEntryRequests getJumpEntryRequests() {
-        return jumpEntries;
-    }
-
-    /** Returns whether the replica's snapshot reads need a majority until the jump's entry commits. */
-    private boolean needsJumpEntry(Replica replica) {
-        return localVoter.mayHaveLostPosition(replica) && replica.hasRows() && localVoter.findVoters(replica) != null;
-    }
-
-    private boolean mayNeedJumpEntry(String groupId) {
-        Replica replica = replicas.findHeapReplica(groupId);
-        return replica == null || needsJumpEntry(replica);
     }
 
     /** Returns whether the replica may take the barrier for {@code call} from its own log and mark. */
@@ -138,10 +108,6 @@ public final class CurrentReads {
 
     /** Returns whether the replica is already current for a request with {@code evidence}. */
     boolean isCurrent(Replica replica, VoterSet voters, ClockEvidence evidence) {
-        return !localVoter.lacksJump(replica) && hasReachedLocalBarrier(replica, voters, evidence);
-    }
-
-    private boolean hasReachedLocalBarrier(Replica replica, VoterSet voters, ClockEvidence evidence) {
         return replica.hasRows()
                 && canReadLocally(replica.getPlacement(), voters, evidence)
                 && (replica.isFullyCommitted()
@@ -150,28 +116,7 @@ public final class CurrentReads {
 
     /** The replica of an idle group has rows, and {@link Replica#isFullyCommitted}. */
     boolean isCurrent(IdleGroup group, VoterSet voters, ClockEvidence evidence) {
-        return group.jumpOffset() >= voters.getRecord().getJumpOffset()
-                && canReadLocally(group.placement(), voters, evidence);
-    }
-
-    /** A backup of the cluster reads every group, and takes no position as a base, so it needs no entry in each. */
-    private boolean awaitsJumpEntry(Replica replica, PendingCall call) {
-        if (localVoter.mayHaveLostPosition(replica)) {
-            return true;
-        }
-        return localVoter.lacksJump(replica)
-                && call.getRequest().getRead().getQueriesList().stream()
-                        .noneMatch(query -> query.getExportGroup().getCutEpoch() != 0);
-    }
-
-    /** The leader has committed the jump's entry. A new barrier makes this replica fetch it, if it has not arrived. */
-    private void renewBarriers(String groupId) {
-        Replica replica = replicas.findHeapReplica(groupId);
-        List<Waiter> waiters = replica == null ? null : waitersByGroup.findState(replica);
-        VoterSet voters = replica == null ? null : localVoter.findVoters(replica);
-        if (replica != null && waiters != null && voters != null && localVoter.lacksJump(replica)) {
-            waiters.forEach(waiter -> startQuery(replica, voters, waiter));
-        }
+        return canReadLocally(group.placement(), voters, evidence);
     }
 
     private LogId getLocalBarrier(Replica replica) {
@@ -190,8 +135,7 @@ public final class CurrentReads {
 
     /** Runs {@code onCurrent} when the replica is current for {@code call}, which may be at once. */
     public void awaitCurrent(Replica replica, VoterSet voters, PendingCall call, Runnable onCurrent) {
-        if (!awaitsJumpEntry(replica, call)
-                && hasReachedLocalBarrier(replica, voters, call.getOrigin().clockEvidence())) {
+        if (isCurrent(replica, voters, call.getOrigin().clockEvidence())) {
             countLocalRead(recordLocalRead(replica));
             onCurrent.run();
             return;
@@ -205,7 +149,6 @@ public final class CurrentReads {
             waitersByGroup.putState(replica, waiters);
         }
         waiters.add(waiter);
-        requestJumpEntryIfNeeded(replica, call);
         if (barrier == null) {
             startQuery(replica, voters, waiter);
         } else {
@@ -213,15 +156,6 @@ public final class CurrentReads {
             waiter.localPlacement = replica.getPlacement();
             repairIfStuck(replica, waiter);
         }
-    }
-
-    /** Returns whether {@code call} must wait for that entry. */
-    private boolean requestJumpEntryIfNeeded(Replica replica, PendingCall call) {
-        if (!awaitsJumpEntry(replica, call)) {
-            return false;
-        }
-        jumpEntries.requestEntry(replica.getGroupId());
-        return true;
     }
 
     /** Returns whether this site is a follower. Its next vote then tells the leader to keep it as a reader. */
@@ -333,7 +267,7 @@ public final class CurrentReads {
         }
         if (voters == null
                 || !replica.hasRows()
-                || localVoter.topology().getPendingJumps().blocksGroup(replica.getShard(), replica.getGroupId())) {
+                || localVoter.topology().getPendingJumps().blocksGroup(replica.getGroupId())) {
             return actions.add(waiter.call::routeAgain);
         }
         if (waiter.queryId != 0) {
@@ -352,8 +286,7 @@ public final class CurrentReads {
                 && repairer.lacksSpaceToCatchUp(replica)) {
             return actions.add(waiter.call::routeAgain);
         }
-        if (waiter.barrier.getPosition() > replica.getCommitPosition()
-                || requestJumpEntryIfNeeded(replica, waiter.call)) {
+        if (waiter.barrier.getPosition() > replica.getCommitPosition()) {
             return false;
         }
         if (waiter.localPlacement != null) {

@@ -88,14 +88,10 @@ public final class ReadService {
         ReadRequest read = call.getRequest().getRead();
         Consistency consistency = read.getConsistency();
         boolean hasPosition = consistency == Consistency.AT_LEAST || consistency == Consistency.EXACT;
-        boolean isReached = hasPosition && hasReachedPosition(replica, read);
+        // After a loss of data, a replica at that position still has each earlier write that has survived.
+        boolean isReached = hasPosition && read.getPosition() <= localVoter.getClientPosition(replica);
         if (consistency == Consistency.PINNED) {
             servePinnedRead(voters, createJob(call));
-        } else if (replica.hasRows() && localVoter.mayHaveLostPosition(replica)) {
-            call.requireMajority();
-            if (!call.tryAwaitJump()) {
-                serveCurrentRead(replica, voters, call);
-            }
         } else if (replica.hasRows() && (isReached || consistency == Consistency.SNAPSHOT)) {
             executeRead(replica, call);
         } else if (consistency == Consistency.SNAPSHOT && replica.isChangingRowSites()) {
@@ -111,19 +107,6 @@ public final class ReadService {
         } else if (!call.tryAwaitJump()) {
             serveCurrentRead(replica, voters, call);
         }
-    }
-
-    /** Positions have the order of the log, except those from before the base offset or a restore from another cluster. */
-    private boolean hasReachedPosition(Replica replica, ReadRequest read) {
-        long position = read.getPosition();
-        if (read.getConsistency() == Consistency.EXACT && localVoter.lacksJump(replica)) {
-            return false;
-        }
-        return position == 0
-                || (position
-                                > localVoter.getShardOffset(replica)
-                                        + replica.getState().getPositionOffset()
-                        && position <= localVoter.getClientPosition(replica));
     }
 
     private void serveCurrentRead(Replica replica, VoterSet voters, PendingCall call) {
@@ -187,7 +170,7 @@ public final class ReadService {
 
     private boolean startRead(Replica replica, ReadJob job) {
         PendingCall call = job.getCall();
-        if (!replica.hasRows() || localVoter.mayHaveLostPosition(replica)) {
+        if (!replica.hasRows()) {
             call.routeAgain();
             return false;
         }
@@ -210,7 +193,6 @@ public final class ReadService {
     }
 
     private @Nullable RequestError checkRead(ReadRequest read, Call call, Replica replica) {
-        long position = localVoter.getClientPosition(replica);
         if (read.getConsistency() == Consistency.EXACT) {
             ReadVersion version = localVoter.getReadVersion(replica);
             if (!version.matchesPosition(read.getPosition(), read.getHistoryId())) {
@@ -221,15 +203,6 @@ public final class ReadService {
                                         HistoryIds.formatPosition(version.position(), version.historyId()),
                                         HistoryIds.formatPosition(read.getPosition(), read.getHistoryId())));
             }
-        }
-        // A group with no entry is at position 0 under every offset, and has still passed the positions before a jump.
-        long passedPosition = Math.max(position, localVoter.getPositionOffset(replica));
-        if (read.getConsistency() == Consistency.AT_LEAST
-                && Long.compareUnsigned(passedPosition, read.getPosition()) < 0) {
-            return KopraException.createError(
-                    ErrorCode.INVALID_REQUEST,
-                    "Position %s is beyond the group's latest, %d"
-                            .formatted(Long.toUnsignedString(read.getPosition()), position));
         }
         if (read.getCreatesPin() && !pins.tryMakeRoom(replica, call)) {
             return KopraException.createError(

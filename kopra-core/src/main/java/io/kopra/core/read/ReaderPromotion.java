@@ -81,7 +81,7 @@ public final class ReaderPromotion {
         }
     }
 
-    static Call createRefresh(String groupId) {
+    private static Call createRefresh(String groupId) {
         return Call.newBuilder()
                 .setRequest(Request.newBuilder().setGroupId(groupId))
                 .setPlacementRefresh(PlacementRefresh.getDefaultInstance())

@@ -28,14 +28,13 @@ final class HeaderCache {
     /** 0 unless the header is that of an {@link IdleGroup}. */
     private static final int POSITION_FIELD = 0;
 
-    private static final int JUMP_OFFSET_FIELD = 8;
-    private static final int HISTORY_ID_FIELD = 16;
-    private static final int PLACEMENT_FIELD = 24;
-    private static final int BALLOT_SITE_FIELD = 28;
-    private static final int FLAGS_FIELD = 29;
-    private static final int HEADER_LENGTH_FIELD = 30;
-    private static final int ID_LENGTH_FIELD = 31;
-    private static final int ID_FIELD = 32;
+    private static final int HISTORY_ID_FIELD = 8;
+    private static final int PLACEMENT_FIELD = 16;
+    private static final int BALLOT_SITE_FIELD = 20;
+    private static final int FLAGS_FIELD = 21;
+    private static final int HEADER_LENGTH_FIELD = 22;
+    private static final int ID_LENGTH_FIELD = 23;
+    private static final int ID_FIELD = 24;
 
     private static final int ALTERNATE_ROWS_FLAG = 1;
 
@@ -129,7 +128,6 @@ final class HeaderCache {
                         position,
                         chunk.getLong(offset + HISTORY_ID_FIELD),
                         header.getState().getResetToken(),
-                        chunk.getLong(offset + JUMP_OFFSET_FIELD),
                         decodePlacement(chunk.getInt(offset + PLACEMENT_FIELD)),
                         chunk.get(offset + BALLOT_SITE_FIELD),
                         (flags & ALTERNATE_ROWS_FLAG) != 0);
@@ -205,7 +203,6 @@ final class HeaderCache {
         ByteBuffer.wrap(content)
                 .putLong(POSITION_FIELD, position)
                 .putLong(HISTORY_ID_FIELD, HistoryChain.getHistoryId(replica.getCommitPosition(), replica.getState()))
-                .putLong(JUMP_OFFSET_FIELD, replica.getState().getJumpOffset())
                 .putInt(PLACEMENT_FIELD, Placements.encodeSites(replica.getPlacement()))
                 .put(BALLOT_SITE_FIELD, (byte) replica.getPromisedBallot().getSite())
                 .put(FLAGS_FIELD, (byte) flags)

@@ -8,7 +8,6 @@ import io.kopra.core.proto.Placement;
  *
  * @param position the client position of the rows, without the shard's base offset; above 0
  * @param resetToken that of the group's state
- * @param jumpOffset that of the group's state
  * @param placement without its {@code replica_change_position}
  * @param ballotSite the site of the promised ballot
  */
@@ -16,7 +15,7 @@ public record IdleGroup(
         long position,
         long historyId,
         long resetToken,
-        long jumpOffset,
+
         Placement placement,
         int ballotSite,
         boolean usesAlternateRows) {}

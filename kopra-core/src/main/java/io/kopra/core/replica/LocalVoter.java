@@ -8,7 +8,6 @@ import io.kopra.core.model.Ballots;
 import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.HistoryChain;
 import io.kopra.core.proto.Ballot;
-import io.kopra.core.proto.GroupState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,32 +30,6 @@ public record LocalVoter(Topology topology, ShardTerms terms, int incarnation, l
     /** See {@link ClientPositions#computeBaseOffset}. */
     public long getShardOffset(Replica replica) {
         return ClientPositions.computeBaseOffset(topology.getShardMap(), getShard(replica));
-    }
-
-    /** Returns what turns the replica's log positions into client positions. An empty group has the shard's latest. */
-    public long getPositionOffset(Replica replica) {
-        return replica.getCommitPosition() == 0
-                ? ClientPositions.computeShardOffset(topology.getShardMap(), replica.getShard())
-                : ClientPositions.computeOffset(getShardOffset(replica), replica.getState());
-    }
-
-    /** Returns whether the replica's position is from before its shard's latest jump, and so may also be a lost one. */
-    public boolean lacksJump(Replica replica) {
-        return replica.getCommitPosition() > 0
-                && replica.getState().getJumpOffset() < getShard(replica).getJumpOffset();
-    }
-
-    /**
-     * Returns whether the replica has reached its position only after a jump that it lacks. A lost commit may then have had
-     * that position with other rows (journal/bugs/recover_reuses_position_for_snapshot_reads.md).
-     */
-    public boolean mayHaveLostPosition(Replica replica) {
-        return replica.requiredJumpOffset != 0 && lacksJump(replica);
-    }
-
-    /** Returns {@code state}, which is at the end of the replica's log, with the latest jump of its shard. */
-    public GroupState applyJump(Replica replica, GroupState state) {
-        return ClientPositions.applyJump(state, replica.getLastPosition(), getShard(replica));
     }
 
     private Shard getShard(Replica replica) {

@@ -76,9 +76,6 @@ public final class Replica {
 
     long historyOffset;
 
-    /** See {@code GroupHeader.required_jump_offset}. */
-    long requiredJumpOffset;
-
     /** A suffix of the retained entries, ending at the last position. Null when empty. */
     @Nullable
     List<Entry> heapEntries;
@@ -434,9 +431,6 @@ public final class Replica {
         if (promisedBallot.getSite() != site && placement.getHomeSite() == site && Placements.isAssigned(placement)) {
             kinds |= WorkKind.NON_PREFERRED_LEADER.getMask();
         }
-        if (requiredJumpOffset != 0 && hasRows && commitPosition > 0) {
-            kinds |= WorkKind.JUMP_ENTRY.getMask();
-        }
         if (hasTail()) {
             return kinds | WorkKind.TAIL.getMask();
         }
@@ -457,7 +451,6 @@ public final class Replica {
 
     /** Every change to the durable state is the effect of a record, which recovery repeats with this method. */
     void applyRecord(GroupRecord record, Effector effector) {
-        requiredJumpOffset = Math.max(requiredJumpOffset, record.getRequiredJumpOffset());
         if (record.hasPromisedBallot()) {
             raisePromise(record.getPromisedBallot());
         }
@@ -523,9 +516,6 @@ public final class Replica {
     void finishChange() {
         if (mark != null && accountsFor(mark.getBallot(), mark.getPosition())) {
             mark = null;
-        }
-        if (requiredJumpOffset != 0 && requiredJumpOffset <= state.getJumpOffset()) {
-            requiredJumpOffset = 0;
         }
 
         latestPlacement = hasTail() && heapEntries != null

@@ -53,7 +53,6 @@ public final class ReplicaCodec {
         replica.hasRows = !header.getLacksRows();
         replica.mark = header.hasMark() ? header.getMark() : null;
         replica.historyOffset = header.getHistoryOffset();
-        replica.requiredJumpOffset = header.getRequiredJumpOffset();
         replica.storedEntries = StoredEntries.fromHeader(header);
         replica.finishChange();
         recordStored(replica);
@@ -122,8 +121,7 @@ public final class ReplicaCodec {
                 .setStablePosition(replica.stablePosition)
                 .setState(replica.state)
                 .setLacksRows(!replica.hasRows)
-                .setHistoryOffset(replica.historyOffset)
-                .setRequiredJumpOffset(replica.requiredJumpOffset);
+                .setHistoryOffset(replica.historyOffset);
         if (!Ballots.isSame(replica.promisedBallot, replica.acceptedBallot)) {
             header.setPromisedBallot(replica.promisedBallot);
         }

@@ -19,7 +19,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -37,7 +36,6 @@ public final class ReplicaLog {
     private final BatchWriter batches;
     private final ReplicaCache cache;
     private final List<CommitListener> commitListeners = new ArrayList<>();
-    private final List<Consumer<Replica>> installListeners = new ArrayList<>();
     private final Replica.Effector effector = new LiveEffector();
     private final long[] behindCounts;
 
@@ -68,11 +66,6 @@ public final class ReplicaLog {
         commitListeners.add(listener);
     }
 
-    /** {@code listener} learns of each replica that has installed a copy of its rows. It must not change the durable state. */
-    public void addInstallListener(Consumer<Replica> listener) {
-        installListeners.add(listener);
-    }
-
     /**
      * Returns the number of groups in this node's shards, cached or not, that have been {@link WorkKind#BEHIND} for the retry
      * interval. Under load some group is always marked briefly, because a change list has overtaken its entry.
@@ -93,18 +86,12 @@ public final class ReplicaLog {
             // An empty copied tail ends the log before that position, and is no vote.
             record.getCopiedTailBuilder().setBallot(replica.getAcceptedBallot()).setFirstPosition(supersededPosition);
         }
-        if (record.getCommitPosition() > 0 || record.getLearnedEntriesCount() > 0 || record.hasInstalledState()) {
-            record.setRequiredJumpOffset(getShardJumpOffset(replica));
-        }
         GroupRecord built = record.setGroupId(replica.getGroupId()).build();
         int previousKinds = replica.getWorkKinds();
         replica.applyRecord(built, effector);
         batches.countEntries(replica, Replica.countEntries(built));
         RecordCodec.writeRecord(batches.startRecord(), built);
         finishRecord(replica, previousKinds);
-        if (built.hasInstalledState()) {
-            installListeners.forEach(listener -> listener.accept(replica));
-        }
     }
 
     /** Like {@link #logRecord} for each record of {@code chunk}. The WAL gets the compressed frame. */
@@ -140,21 +127,10 @@ public final class ReplicaLog {
 
     /** Like {@link #logRecord}, for the commit and stable positions. */
     public void logProgress(Replica replica, long commitPosition, long stablePosition) {
-        if (commitPosition > replica.getCommitPosition()
-                && replica.getStateAt(commitPosition).getJumpOffset() < getShardJumpOffset(replica)) {
-            logRecord(
-                    replica,
-                    GroupRecord.newBuilder().setCommitPosition(commitPosition).setStablePosition(stablePosition));
-            return;
-        }
         int previousKinds = replica.getWorkKinds();
         replica.applyProgress(commitPosition, stablePosition, effector);
         RecordCodec.writeProgress(batches.startRecord(), replica.getGroupId(), commitPosition, stablePosition);
         finishRecord(replica, previousKinds);
-    }
-
-    private long getShardJumpOffset(Replica replica) {
-        return topology.getShardMap().getShards(replica.getShard()).getJumpOffset();
     }
 
     private void finishRecord(Replica replica, int previousKinds) {

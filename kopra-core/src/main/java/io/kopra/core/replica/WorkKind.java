@@ -11,9 +11,8 @@ public enum WorkKind {
     /** It holds rows, and they include undelivered messages. */
     OUTBOX(3),
     /** It is the group's home and has caught up, and another site has the highest known ballot. */
-    NON_PREFERRED_LEADER(4),
-    /** It holds rows and has caught up, and its reads need a majority until the entry of a position jump commits. */
-    JUMP_ENTRY(5);
+    NON_PREFERRED_LEADER(4);
+    // Stores of data format 6 may have keys with tag 5.
 
     private final byte tag;
 

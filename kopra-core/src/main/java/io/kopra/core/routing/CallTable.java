@@ -98,10 +98,8 @@ public final class CallTable {
         return true;
     }
 
-    /** A snapshot does not wait, unless its replica may have a lost position. */
     private boolean awaitsJump(PendingCall call) {
-        return topology.getPendingJumps()
-                        .blocksGroup(call.getShard(), call.getRequest().getGroupId())
+        return topology.getPendingJumps().blocksGroup(call.getRequest().getGroupId())
                 && topology.findVotersIfVoting(call.getShard()) != null
                 && needsMajority(call);
     }
@@ -140,9 +138,7 @@ public final class CallTable {
 
     private static boolean needsMajority(PendingCall call) {
         Consistency consistency = call.getRequest().getRead().getConsistency();
-        return !call.isExecuting()
-                && (call.isMajorityRequired()
-                        || (consistency != Consistency.SNAPSHOT && consistency != Consistency.PINNED));
+        return !call.isExecuting() && consistency != Consistency.SNAPSHOT && consistency != Consistency.PINNED;
     }
 
     public static void failWithoutMajority(PendingCall call, VoterSet voters) {

@@ -31,7 +31,6 @@ public final class PendingCall extends IndexedSet.Element {
     private boolean mayTakeEffect;
     private boolean isDone;
     private boolean isExecuting;
-    private boolean isMajorityRequired;
     private int retryCount;
     private long transferNanos;
 
@@ -118,15 +117,6 @@ public final class PendingCall extends IndexedSet.Element {
 
     boolean isExecuting() {
         return isExecuting;
-    }
-
-    /** Notes that a read is served as a current read, whatever its consistency. */
-    public void requireMajority() {
-        isMajorityRequired = true;
-    }
-
-    boolean isMajorityRequired() {
-        return isMajorityRequired;
     }
 
     /** Records what the call waits for from now on, for the slow-request log. */

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.Counters;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
-import io.kopra.api.Positions;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
@@ -88,10 +87,7 @@ final class Restores {
         entry.addMutation(RowSpace.getUserSpace(entry.getContext().state()).createRangeDelete(KeyRanges.ALL_KEYS));
         ValueIndexBuilder.resetForRestore(lastChunk, entry);
         GroupState.Builder state = entry.getState();
-        state.setUsesAlternateRows(!state.getUsesAlternateRows())
-                .setIsDeleted(lastChunk.getIsDeleted())
-                .setPositionOffset(state.getPositionOffset()
-                        + Positions.computeJump(entry.getPosition(), lastChunk.getMinPosition()));
+        state.setUsesAlternateRows(!state.getUsesAlternateRows()).setIsDeleted(lastChunk.getIsDeleted());
         if (lastChunk.getIsDeleted()) {
             if (lastChunk.getGeneration() == 0) {
                 Inbox.deleteDeadLetters(entry);

@@ -85,8 +85,7 @@ public final class WatchService {
         }
         WatchRequest request = call.getRequest().getWatch();
         long position = localVoter.getClientPosition(replica);
-        boolean lacksJump = localVoter.lacksJump(replica);
-        if (request.getIsPositionsOnly() && request.getAfterPosition() <= position && !lacksJump && replica.hasRows()) {
+        if (request.getIsPositionsOnly() && request.getAfterPosition() <= position && replica.hasRows()) {
             startWatch(replica, voters, call);
             return;
         }
@@ -104,7 +103,6 @@ public final class WatchService {
                             && localVoter
                                     .getReadVersion(replica)
                                     .matchesPosition(request.getAfterPosition(), request.getHistoryId())
-                            && !lacksJump
                             && !isBehind(replica, replica.getCommitPosition())
                             && leases.hasProcessedLists(voters));
         }
@@ -140,7 +138,7 @@ public final class WatchService {
                     "after_position is %d, but the group is at position %d".formatted(afterPosition, position));
             return;
         }
-        long offset = localVoter.getPositionOffset(replica);
+        long offset = position - replica.getCommitPosition();
         long deletionPosition = offset + replica.getState().getLastDeletion().getLogPosition();
         if (!request.getIsPositionsOnly() && Math.max(afterPosition, offset) + 1 < deletionPosition) {
             call.sendError(ErrorCode.POSITION_TOO_OLD, "The group was deleted at position " + deletionPosition);
@@ -162,10 +160,8 @@ public final class WatchService {
                     deadlineNanos, runtime.getNowNanos() + runtime.intervals().leaseNanos());
             onResponse = requireProgress(afterPosition, onResponse);
         }
-        // With a jump_log_position, offset + 1 may be the position of any entry before the jump.
-        long firstPosition = replica.getState().getJumpLogPosition() == 0 ? offset + 1 : 1;
         WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(
-                firstPosition, position, localVoter.getReadVersion(replica).historyId(), replica.getHistoryOffset());
+                offset + 1, position, localVoter.getReadVersion(replica).historyId(), replica.getHistoryOffset());
         registry.addWatch(replica.getGroupId(), request, logEnd, deadlineNanos, onResponse);
         repairIfBehind(replica);
     }

@@ -239,7 +239,6 @@ public final class WritePipeline {
             awaitPermit(replica, queue, permit);
             return;
         }
-        proposeJumpIfNeeded(replica, voters);
         List<EvaluationJob.Input> inputs = new ArrayList<>(Math.min(queue.waitingCalls.size(), MAX_CALLS_PER_JOB));
         Placement placement = takeInputs(replica, voters, queue, permit, inputs);
         if (inputs.isEmpty()) {
@@ -272,15 +271,6 @@ public final class WritePipeline {
         queue.job = job;
         queue.grantedPermit = null;
         submitJob(replica, job);
-    }
-
-    /** A jump takes an entry of its own, so that every write is evaluated at a position that the log has. */
-    private void proposeJumpIfNeeded(Replica replica, VoterSet voters) {
-        if (replica.getLastPosition() > 0
-                && replica.getStateAt(replica.getLastPosition()).getJumpOffset()
-                        < voters.getRecord().getJumpOffset()) {
-            proposeEmptyEntry(replica, policy.choosePlacement(replica, voters));
-        }
     }
 
     private void proposeEmptyEntry(Replica replica, Placement placement) {
@@ -421,7 +411,7 @@ public final class WritePipeline {
 
     private GroupState createState(Replica replica, Placement placement) {
         GroupState state = BackupCuts.adoptBackupState(
-                localVoter.applyJump(replica, replica.getStateAt(replica.getLastPosition())),
+                replica.getStateAt(replica.getLastPosition()),
                 replica.getLastPosition(),
                 topology.getShardMap().getBackup());
         long generation = ShardRecords.getGeneration(topology.getShardMap().getShards(replica.getShard()));

@@ -120,7 +120,7 @@ class BackupChangesTest {
         MembershipChange change = MembershipChange.newBuilder()
                 .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(memberIds))
                 .build();
-        shardMap = OperatorChanges.applyChange(shardMap, change, 1, 0, 7);
+        shardMap = OperatorChanges.applyChange(shardMap, change, 1, 7);
     }
 
     private BackupChange applyChange(Kind kind, long runId) {

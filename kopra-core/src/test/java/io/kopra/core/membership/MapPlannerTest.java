@@ -226,8 +226,7 @@ class MapPlannerTest {
                         .setNewNodeName("new")
                         .setNewAddress("new:1"));
         applyChange(change);
-        assertThat(OperatorChanges.applyChange(shardMap, change.build(), 1, 0, 7))
-                .isSameAs(shardMap);
+        assertThat(OperatorChanges.applyChange(shardMap, change.build(), 1, 7)).isSameAs(shardMap);
         settleMap();
         assertThat(joinCount).isEqualTo(32);
         assertThat(listMembers(0)).extracting(Member::getNodeName).containsExactly("a1", "new");
@@ -398,7 +397,7 @@ class MapPlannerTest {
     }
 
     private void applyChange(MembershipChange.Builder change) {
-        shardMap = OperatorChanges.applyChange(shardMap, change.build(), 1, 0, 7);
+        shardMap = OperatorChanges.applyChange(shardMap, change.build(), 1, 7);
     }
 
     private void abandonSkippedMember(Member forced, Member skipped) {

@@ -2,38 +2,44 @@ package io.kopra.core.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.ReadVersion;
 import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.core.proto.GroupState;
 import org.junit.jupiter.api.Test;
 
 class ClientPositionsTest {
-    private static final long YEAR_MICROS = 31_536_000_000_000L;
-    private static final GroupState INITIAL_STATE = GroupState.getDefaultInstance();
+    private static final ShardMap SHARD_MAP =
+            ShardMap.newBuilder().setPositionOffset(1_000).build();
 
     @Test
-    void shortRestoredLogPassesALongLostLogThatJumpedSecondsEarlier() {
-        long lostPosition = computePositionAfterJump(INITIAL_STATE, 5_000_999_999L, YEAR_MICROS);
+    void keepsTheOffsetOfRecoveriesInDataFormatsBefore5() {
+        Shard shard = Shard.newBuilder()
+                .setRecoveryCount(2)
+                .setPositionOffset(7_000_000)
+                .build();
 
-        assertThat(computePositionAfterJump(INITIAL_STATE, 7, YEAR_MICROS + 2_000_000))
-                .isGreaterThan(lostPosition);
+        assertThat(ClientPositions.computeBaseOffset(SHARD_MAP, shard)).isEqualTo(2_000_007_001_000L);
     }
 
     @Test
-    void jumpThatIsShorterThanTheLogMovesThePositionByHalfOfItsSize() {
-        assertThat(computePositionAfterJump(INITIAL_STATE, 5_000_000_000L, 2_000_000))
-                .isEqualTo(5_001_000_001L);
-    }
+    void keepsTheJumpsThatAGroupHasAppliedAndIgnoresAPendingOne() {
+        Shard shard = Shard.newBuilder()
+                .setRecoveryCount(2)
+                .setBaseOffset(1_000)
+                .setJumpOffset(90_000_000)
+                .build();
+        GroupState state = GroupState.newBuilder()
+                .setPositionOffset(500)
+                .setJumpOffset(20_000_000)
+                .setJumpLogPosition(1_000_000)
+                .build();
 
-    @Test
-    void stateNeverReturnsToAnEarlierJump() {
-        GroupState state = INITIAL_STATE.toBuilder().setJumpOffset(YEAR_MICROS).build();
+        ReadVersion version = ClientPositions.computeVersion(
+                1_000_007, ClientPositions.computeBaseOffset(SHARD_MAP, shard), shard.getResetToken(), state);
 
-        assertThat(computePositionAfterJump(state, 7, 2_000_000)).isEqualTo(YEAR_MICROS + 8);
-    }
-
-    private static long computePositionAfterJump(GroupState state, long logPosition, long jumpOffset) {
-        Shard shard = Shard.newBuilder().setJumpOffset(jumpOffset).build();
-        return ClientPositions.computePosition(
-                logPosition + 1, 0, ClientPositions.applyJump(state, logPosition, shard));
+        assertThat(version.position()).isEqualTo(20_001_507);
+        assertThat(version.historyId()).isNotZero();
+        assertThat(version.resetToken()).isZero();
     }
 }

@@ -54,7 +54,7 @@ class GroupLookupTest {
     @Test
     void describesIdleGroupByItsOwnIdOnly() {
         cacheHeader(createIdleReplica("Aa"));
-        assertThat(headers.findIdleGroup("Aa")).isEqualTo(new IdleGroup(1_007, 11, 12, 0, PLACEMENT, 3, true));
+        assertThat(headers.findIdleGroup("Aa")).isEqualTo(new IdleGroup(1_007, 11, 12, PLACEMENT, 3, true));
         assertThat(headers.findIdleGroup("BB")).isNull();
         assertThat(headers.findHeader("BB")).isNull();
     }
@@ -141,7 +141,7 @@ class GroupLookupTest {
                 assertThat(headers.tryAddInitialHeaders(initialSlots)).isTrue();
                 assertThat(headers.findHeader("group-0")).isEqualTo(ReplicaCodec.createHeader(replica, 1));
                 assertThat(headers.findIdleGroup("group-0"))
-                        .isEqualTo(new IdleGroup(1_007, 11, 12, 0, PLACEMENT, 3, true));
+                        .isEqualTo(new IdleGroup(1_007, 11, 12, PLACEMENT, 3, true));
             }
             replica.commitPosition = ++replica.lastPosition;
             cacheHeader(replica);

@@ -57,22 +57,6 @@ class ReplicaTest implements Replica.Effector {
     }
 
     @Test
-    void headerKeepsTheRequiredJumpUntilAnEntryHasIt() {
-        applyRecord(GroupRecord.newBuilder().addLearnedEntries(createEntry("a")).setRequiredJumpOffset(7));
-        replica = ReplicaCodec.decodeReplica(ReplicaCodec.createHeader(replica, 1), "group", 0, FULL_SITE);
-        applyRecord(GroupRecord.newBuilder().addLearnedEntries(createEntry("b")));
-        assertThat(ReplicaCodec.createHeader(replica, 2).getRequiredJumpOffset())
-                .isEqualTo(7);
-
-        Entry.Builder jumpEntry = createEntry("").toBuilder();
-        jumpEntry.getStateBuilder().setJumpOffset(7);
-        applyRecord(GroupRecord.newBuilder().addLearnedEntries(jumpEntry));
-
-        assertThat(ReplicaCodec.createHeader(replica, 3).getRequiredJumpOffset())
-                .isZero();
-    }
-
-    @Test
     void replacesWholeTailInHigherBallot() {
         acceptEntries(1, 1, "a", "b", "c");
         applyRecord(GroupRecord.newBuilder().setCommitPosition(1));

@@ -5,15 +5,21 @@ import static io.kopra.core.transaction.TestCalls.createCommit;
 import static io.kopra.core.transaction.TestCalls.createProcedureCommit;
 import static io.kopra.core.transaction.TestCalls.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kopra.api.Counters;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.Key;
+import io.kopra.api.RequestValidator;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
+import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.proto.Call;
 import io.kopra.core.transaction.EvaluationContext.Proposer;
 import java.util.ArrayList;
@@ -66,6 +72,34 @@ class HistoryIdTest {
         assertThat(refusal.getError().getMessage()).startsWith("history_id is missing");
         assertThat(success.getPosition()).isEqualTo(2);
         assertThat(group.submitCall(createCall(commit.clearHistoryId()))).isEqualTo(success);
+    }
+
+    @Test
+    void exactReadAndWatchNeedAnId() {
+        assertThat(List.of(
+                        Request.newBuilder()
+                                .setRead(ReadRequest.newBuilder()
+                                        .setConsistency(Consistency.EXACT)
+                                        .setPosition(1)),
+                        Request.newBuilder().setWatch(WatchRequest.newBuilder().setAfterPosition(1))))
+                .allSatisfy(request -> assertThatThrownBy(() -> RequestValidator.validateRequest(
+                                request.setGroupId("group").build()))
+                        .hasMessageContaining("history_id is missing"));
+    }
+
+    @Test
+    void restoreUndoesATransactionWhoseRecordedPositionHasStoredOffsets() {
+        group.state = group.state.toBuilder()
+                .setPositionOffset(5_000)
+                .setJumpOffset(2_000_000)
+                .build();
+        RestoreChunk.Builder backup = group.createBackup();
+        Call undone = createCall(createPut("key", "1"));
+        assertThat(group.submitCall(undone).getPosition()).isEqualTo(2_005_001);
+
+        assertThat(group.restoreBackup(backup).getPosition()).isEqualTo(2_005_002);
+
+        assertThat(group.submitCall(undone).getError().getCode()).isEqualTo(ErrorCode.TRANSACTION_UNDONE);
     }
 
     @Test

@@ -62,8 +62,6 @@ class RestoreSequenceTest {
             submitChunk(template.toBuilder()
                     .setChunkIndex(1)
                     .setIsLast(true)
-                    .setMinPosition(
-                            random.nextBoolean() ? 0 : sender.createContext().getClientPosition() + 100)
                     .addAllRows(snapshot.chunk().getRowsList())
                     .addAllTransactionRows(records.subList(splitIndex, records.size())));
             if (isClusterRestore) {

@@ -395,7 +395,6 @@ class RestoredTransactionsTest {
 
         assertThat(List.of(
                         group.createBackup().setStoredState(malformed),
-                        group.createBackup().setMinPosition(-1),
                         group.createBackup()
                                 .addTransactionRows(record.toBuilder().setKey(malformed)),
                         group.createBackup()

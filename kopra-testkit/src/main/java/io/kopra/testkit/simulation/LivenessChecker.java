@@ -17,7 +17,6 @@ import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.wire.RecordCodec;
-import io.kopra.testkit.simulation.check.OffsetChecker;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
 import io.kopra.testkit.simulation.cluster.Machine;
@@ -214,7 +213,7 @@ final class LivenessChecker {
             boolean isFull = ((placement.getFullSites() | placement.getPromotedSites()) >> site & 1) != 0;
             // A witness is left out of entries that keep the placement. It must have every other one, and retain none.
             long lowestPosition = isFull ? position : testbed.checker().getLastPlacementChangePosition(groupId);
-            long lastPosition = OffsetChecker.removeOffset(replica.getLastPosition());
+            long lastPosition = replica.getLastPosition();
             if (lastPosition < lowestPosition
                     || lastPosition > position
                     || replica.getCommitPosition() != replica.getLastPosition()

@@ -11,8 +11,6 @@ import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.kopra.api.Positions;
-import io.kopra.api.Shards;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
@@ -20,7 +18,6 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.CopyChunk;
 import io.kopra.core.proto.Frame;
@@ -28,7 +25,6 @@ import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import io.kopra.testkit.simulation.cluster.SeededRandom;
-import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import java.util.ArrayList;
@@ -193,11 +189,9 @@ class DiskLossScenarioTest {
         assertThat(script.readCount(survivingGroupId, A)).isEqualTo(3);
         // Only witnesses of this group survived, so it has its position and no rows.
         assertThat(script.getCounter(A, "emptied_groups")).isEqualTo(1);
-        // Positions have jumped once for the recovery, and once because D started with no verified majority.
-        assertThat(ShardRecords.getSystemShard(script.cluster.getMembership().getLatestMap())
-                        .getRecoveryCount())
-                .isEqualTo(2);
-        assertThat(script.commitWrite(A)).isEqualTo(computeFirstPositionAfterRecovery());
+        // One generation is for the recovery, and one because D started with no verified majority.
+        assertThat(countGenerations()).isEqualTo(2);
+        assertThat(script.commitWrite(A)).isEqualTo(2);
         assertThat(script.cluster.getMembership().getLatestMap().getRecoveryMemberId())
                 .isZero();
 
@@ -235,7 +229,8 @@ class DiskLossScenarioTest {
         script.awaitSettledMembers();
 
         assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
-                .allMatch(shard -> shard.getRecoveryCount() == 1);
+                .allMatch(shard -> shard.getGeneration() != 0);
+        assertThat(countGenerations()).isEqualTo(1);
         assertThat(List.of(A, B, C)).allMatch(site -> script.getCounter(site, "emptied_groups") == 0);
         script.auditCluster();
     }
@@ -256,7 +251,7 @@ class DiskLossScenarioTest {
                 .isNull();
 
         assertThat(script.readCount("led-by-d", B)).isEqualTo(3);
-        assertThat(script.commitWrite(B)).isEqualTo(computeFirstPositionAfterRecovery());
+        assertThat(script.commitWrite(B)).isEqualTo(2);
     }
 
     @Test
@@ -280,19 +275,9 @@ class DiskLossScenarioTest {
                 .isNull();
         script.awaitSettledMembers();
 
-        assertThat(sendMessage(receiverId)).isEqualTo(computeFirstPositionAfterRecovery());
+        assertThat(sendMessage(receiverId)).isEqualTo(2);
         assertThat(script.readCount(receiverId, D)).isEqualTo(5);
         assertThat(script.describeReplica(GROUP_ID, A).getOutboxMessageCount()).isZero();
-    }
-
-    /** The survivors know position 1 of the emptied group. */
-    private long computeFirstPositionAfterRecovery() {
-        ShardMap shardMap = script.cluster.getMembership().getLatestMap();
-        long offset =
-                ClientPositions.computeShardOffset(shardMap, Shards.computeShard(GROUP_ID, shardMap.getShardsCount()));
-        assertThat(offset - 1_000 * SimulatedClock.START_WALL_MILLIS)
-                .isBetween(20 * Positions.MIN_JUMP, 22 * Positions.MIN_JUMP);
-        return offset + 2;
     }
 
     /** Returns the sender's position, after the message has had time to arrive. */
@@ -314,5 +299,13 @@ class DiskLossScenarioTest {
 
     private NodeStatus getStatus(int site) {
         return Objects.requireNonNullElse(script.getMachine(site).getStatus(), NodeStatus.getDefaultInstance());
+    }
+
+    private long countGenerations() {
+        return script.cluster.getMembership().listMaps().stream()
+                .mapToLong(shardMap -> ShardRecords.getSystemShard(shardMap).getGeneration())
+                .filter(generation -> generation != 0)
+                .distinct()
+                .count();
     }
 }

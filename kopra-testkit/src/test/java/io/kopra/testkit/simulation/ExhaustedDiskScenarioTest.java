@@ -5,12 +5,9 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kopra.api.Positions;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
-import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Response;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,19 +29,16 @@ class ExhaustedDiskScenarioTest {
     void servesCurrentReadsOfIdleGroups() {
         exhaustDisks();
 
-        IDLE_GROUP_IDS.forEach(groupId -> assertReadSucceeds(groupId, "with no jump and no delete"));
+        IDLE_GROUP_IDS.forEach(groupId -> assertReadSucceeds(groupId, "with no restart and no delete"));
     }
 
     @Test
-    @KnownBug(name = "jump_entries_fail_reads_without_space", failure = "after a position jump")
-    void servesCurrentReadsOfIdleGroupsAfterAJump() {
-        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1)))
-                .isNull();
-        script.runFor(2 * LEASE_NANOS);
-        assertThat(script.commitWrite(A)).isGreaterThan(Positions.MIN_JUMP);
+    void servesCurrentReadsOfIdleGroupsAfterAPowerLossOfAllSites() {
+        script.cluster.getMachines().forEach(machine -> machine.cutPower().run());
+        script.commitWrite(A);
         exhaustDisks();
 
-        IDLE_GROUP_IDS.forEach(groupId -> assertReadSucceeds(groupId, "after a position jump"));
+        IDLE_GROUP_IDS.forEach(groupId -> assertReadSucceeds(groupId, "after a power loss"));
     }
 
     @Test

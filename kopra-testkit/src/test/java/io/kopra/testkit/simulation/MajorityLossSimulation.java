@@ -3,10 +3,12 @@ package io.kopra.testkit.simulation;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kopra.api.Positions;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.DeleteGroup;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Query;
@@ -36,7 +38,7 @@ import java.util.stream.LongStream;
 /**
  * The run of one seed in which a majority of three or five sites loses its disks under writes, messages, restores and
  * placement changes, and is recovered. Any commit may be lost, so the simulator's model does not apply. Instead each group
- * must come back as a prefix of its log, with counts that match its rows, and above every position that a client has seen.
+ * must come back as a prefix of its log, with counts that match its rows, and with one history id at all sites.
  */
 final class MajorityLossSimulation {
     private static final int GROUP_COUNT = 12;
@@ -46,7 +48,7 @@ final class MajorityLossSimulation {
     private final ScriptedCluster script;
     private final List<Integer> sites;
     private final List<String> groupIds = new ArrayList<>();
-    private final Map<String, Long> highestPositions = new HashMap<>();
+    private final ListMultimap<String, Response> commits = ArrayListMultimap.create();
 
     /** By group id and ledger number, the actions that were acknowledged before the recovery. */
     private final Map<String, Map<Long, Long>> acknowledgedActionIds = new HashMap<>();
@@ -85,16 +87,13 @@ final class MajorityLossSimulation {
         groupIds.forEach(this::checkGroup);
     }
 
-    /** Some groups are restored from another cluster, and some have a dead letter. */
+    /** Some groups are restored, and some have a dead letter. */
     private void createGroups() {
         IntStream.range(0, GROUP_COUNT).forEach(_ -> submitPlacement(addGroup()));
         script.runFor(LEASE_NANOS);
-        long wallMillis = script.getMachine(0).getHardware().clock.getWallMillis();
         for (String groupId : random.drawElements(groupIds, GROUP_COUNT / 2)) {
-            RestoreChunk.Builder chunk = RestoreChunk.newBuilder()
-                    .setRestoreId(1)
-                    .setIsLast(true)
-                    .setMinPosition(Positions.chooseRestorePosition(wallMillis, 0));
+            RestoreChunk.Builder chunk =
+                    RestoreChunk.newBuilder().setRestoreId(1).setIsLast(true);
             awaitCommit(groupId, createCommit().setRestoreChunk(chunk));
         }
         List<String> deletedIds = random.drawElements(groupIds, 3);
@@ -189,7 +188,7 @@ final class MajorityLossSimulation {
     private void submitCommit(Request request, long actionId) {
         script.testbed.client().executeRequest(random.drawElement(sites), request, REQUEST_TIMEOUT_NANOS, response -> {
             if (!response.hasError()) {
-                highestPositions.merge(request.getGroupId(), response.getPosition(), Math::max);
+                commits.put(request.getGroupId(), response);
                 if (actionId != 0 && actionId < lastActionIdBeforeRecovery) {
                     acknowledgedActionIds
                             .computeIfAbsent(request.getGroupId(), _ -> new HashMap<>())
@@ -201,7 +200,7 @@ final class MajorityLossSimulation {
 
     private void awaitCommit(String groupId, CommitRequest.Builder commit) {
         Response response = awaitSuccess(script.createRequest(groupId).setCommit(commit));
-        highestPositions.merge(groupId, response.getPosition(), Math::max);
+        commits.put(groupId, response);
     }
 
     private Response awaitSuccess(Request.Builder request) {
@@ -260,12 +259,32 @@ final class MajorityLossSimulation {
         }
     }
 
+    /** Each site serves the current position and history id, and no other pair that a client holds. */
     private void checkPositions(String groupId) {
-        long highestPosition = highestPositions.getOrDefault(groupId, 0L);
+        long highestPosition = commits.get(groupId).stream()
+                .mapToLong(Response::getPosition)
+                .max()
+                .orElse(0);
         awaitSuccess(script.createRequest(groupId)
                 .setRead(Ledger.createRead(Consistency.AT_LEAST).setPosition(highestPosition)));
-        assertThat(awaitSuccess(script.createWrite(groupId).toBuilder()).getPosition())
-                .as("the next position of %s", groupId)
-                .isGreaterThan(highestPosition);
+        Response current = awaitSuccess(script.createRead(groupId).toBuilder());
+        script.awaitSuccesses(sites.stream()
+                .map(site -> script.execute(site, createExactRead(groupId, current)))
+                .toList());
+        Response next = awaitSuccess(script.createWrite(groupId).toBuilder());
+        assertThat(next.getPosition()).as("the next position of %s", groupId).isGreaterThan(current.getPosition());
+        assertThat(commits.get(groupId).stream()
+                        .map(commit -> script.execute(0, createExactRead(groupId, commit)))
+                        .toList())
+                .allMatch(read -> read.awaitResponse().getError().getCode() == ErrorCode.STALE_POSITION
+                        || read.awaitResponse().getHistoryId() == current.getHistoryId());
+    }
+
+    private Request createExactRead(String groupId, Response version) {
+        return script.createRequest(groupId)
+                .setRead(Ledger.createRead(Consistency.EXACT)
+                        .setPosition(version.getPosition())
+                        .setHistoryId(version.getHistoryId()))
+                .build();
     }
 }

@@ -60,13 +60,14 @@ class MapForkScenarioTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void mapOfTheLostHistoryDoesNotUndoTheJump(boolean restartsAfterJump) {
+    void mapOfTheLostHistoryDoesNotMakeALostCommitABase(boolean restartsAfterJump) {
         commitWrite(restoredGroupId);
         long lostPosition = commitWrite(restoredGroupId);
+        long lostHistoryId = script.getHistoryId(restoredGroupId, lostPosition);
         rebootMachine(otherMachine);
         rebootMachine(otherMachine);
         Runnable restartOtherMachine = restoreSystemMachine();
-        long jumpedPosition = commitWrite(restoredGroupId);
+        long restoredPosition = commitWrite(restoredGroupId);
         script.runFor(LEASE_NANOS);
         if (restartsAfterJump) {
             systemMachine.killProcess().run();
@@ -75,11 +76,9 @@ class MapForkScenarioTest {
         restartOtherMachine.run();
         script.runFor(5 * LEASE_NANOS);
 
-        assertThat(commitWrite(restoredGroupId)).isGreaterThan(jumpedPosition);
+        assertThat(commitWrite(restoredGroupId)).isGreaterThan(restoredPosition);
         Request.Builder write = script.createWrite(restoredGroupId).toBuilder();
-        write.getCommitBuilder()
-                .setBasePosition(lostPosition)
-                .setHistoryId(script.getHistoryId(restoredGroupId, lostPosition));
+        write.getCommitBuilder().setBasePosition(lostPosition).setHistoryId(lostHistoryId);
         assertThat(script.execute(A, write.build()).awaitResponse().getError().getCode())
                 .isEqualTo(ErrorCode.STALE_POSITION);
     }

@@ -439,7 +439,7 @@ class MembershipScenarioTest {
                 transmission.dropFrame();
             }
         });
-        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setMinPosition(100)))
+        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setDeclareRollback(true)))
                 .isNull();
 
         script.runUntil(() -> spare.sumCounters().getOrDefault("map_fallbacks", 0L) > 0);

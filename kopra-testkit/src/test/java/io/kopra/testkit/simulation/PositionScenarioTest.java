@@ -9,7 +9,6 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kopra.api.Positions;
 import io.kopra.api.proto.Change;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Consistency;
@@ -21,12 +20,9 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
-import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.HistoryChain;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
-import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import io.kopra.testkit.simulation.workload.Ledger;
@@ -34,50 +30,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules in which a client holds a position that is not one of the group's log. */
 class PositionScenarioTest {
     private final ScriptedCluster script = ScriptedCluster.startWithGroup();
-
-    @Test
-    void positionsOfALostLogAreRefusedAfterTheRecoveredLogReachesThem() {
-        Runnable heal = script.dropMessages(sent -> sent.receiverSite() == C || sent.receiverSite() == E);
-        script.commitWrites(A, List.of(GROUP_ID), 4);
-        long lostPosition = script.commitWrite(A);
-        List.of(A, B, D)
-                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
-        heal.run();
-        script.runFor(5 * LEASE_NANOS);
-        LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(1, 2, 4));
-        assertThat(script.changeMembership(C, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
-                .isNull();
-        script.awaitSettledMembers();
-
-        long firstPosition =
-                script.execute(A, script.createRead(GROUP_ID)).awaitResponse().getPosition();
-        for (long position = firstPosition; position < firstPosition + 6; position++) {
-            assertThat(executeForCode(createCommit(lostPosition))).isEqualTo(ErrorCode.STALE_POSITION);
-            assertThat(executeForCode(createExactRead(lostPosition))).isEqualTo(ErrorCode.STALE_POSITION);
-            assertThat(submitWatch(A, lostPosition).awaitResponse().getError().getCode())
-                    .isEqualTo(ErrorCode.POSITION_TOO_OLD);
-
-            assertThat(script.execute(B, createExactRead(position))
-                            .awaitResponse()
-                            .hasError())
-                    .isFalse();
-            PendingResponse watch = submitWatch(C, position);
-            assertThat(script.execute(A, createCommit(position)).awaitResponse().getPosition())
-                    .isEqualTo(position + 1);
-            assertThat(watch.awaitResponse().getChangesList())
-                    .extracting(Change::getPosition)
-                    .containsExactly(position + 1);
-        }
-        assertThat(firstPosition).isGreaterThan(lostPosition);
-    }
 
     @Test
     void groupThatNoSurvivorKnowsServesReadsOfAtLeastALostPosition() {
@@ -87,26 +47,28 @@ class PositionScenarioTest {
 
         Request.Builder read = script.createRequest("lost")
                 .setRead(Ledger.createRead(Consistency.AT_LEAST).setPosition(1));
-        assertThat(executeForCode(read.build())).isEqualTo(ErrorCode.ERROR_CODE_UNSPECIFIED);
-        read.getReadBuilder().setPosition(Positions.MAX_MIN_POSITION);
-        assertThat(executeForCode(read.build())).isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(script.awaitSuccesses(List.of(script.execute(A, read.build()))))
+                .extracting(Response::getPosition)
+                .containsExactly(0L);
     }
 
+    /** The witnesses get the entry of a placement change, so the emptied group keeps its position. */
     @Test
-    void snapshotOfAnEmptiedGroupHasANewPosition() {
-        long lostPosition = script.commitWrite(A);
+    void emptiedGroupHasANewHistoryIdAtEverySite() {
+        script.commitWrite(A);
+        script.makeReader(GROUP_ID, B);
         script.runFor(LEASE_NANOS);
+        Response lost = readSnapshot(GROUP_ID, A);
         loseFullSites(() -> {});
 
-        Response snapshot = script.execute(
-                        A,
-                        script.createRequest(GROUP_ID)
-                                .setRead(Ledger.createRead(Consistency.SNAPSHOT))
-                                .build())
-                .awaitResponse();
+        List<Response> snapshots =
+                Stream.of(A, B, C).map(site -> readSnapshot(GROUP_ID, site)).toList();
 
-        assertThat(Ledger.decodeCount(snapshot)).isZero();
-        assertThat(snapshot.getPosition()).isGreaterThan(lostPosition + Positions.MIN_JUMP);
+        assertThat(snapshots).map(Ledger::decodeCount).containsOnly(0L);
+        assertThat(snapshots).map(Response::getPosition).containsOnly(lost.getPosition());
+        assertThat(snapshots.stream().map(Response::getHistoryId).distinct())
+                .hasSize(1)
+                .doesNotContain(lost.getHistoryId());
     }
 
     @Test
@@ -199,26 +161,15 @@ class PositionScenarioTest {
         return restart;
     }
 
-    /** A witness that is cut off never learns the offset, so only the time bounds it. */
-    @ParameterizedTest
-    @CsvSource({"true, 1", "false, 1000"})
-    void recoveryPassesThePositionsOfARestoredGroup(boolean areWitnessesCutOff, long jumpsAboveTheTime) {
-        assertRecoveryPassesRestore(areWitnessesCutOff, jumpsAboveTheTime);
-    }
-
     @Test
-    @KnownBug(name = "recover_moves_position_backwards", failure = "the position after the recovery")
-    void recoveryPassesARestoreFarAboveTheTimeThatNoSurvivorKnows() {
-        assertRecoveryPassesRestore(true, 1_000);
-    }
+    void snapshotOfAnAdoptedTailHasALostPositionWithAnotherHistoryId() {
+        long lostPosition = recoverFromSupersededTail().getLast();
+        long lostHistoryId = script.getHistoryId(GROUP_ID, lostPosition);
 
-    @Test
-    void snapshotOfAnAdoptedTailHasNoLostPosition() {
-        List<Long> lostPositions = recoverFromSupersededTail();
+        Response snapshot = readSnapshot(GROUP_ID, A);
 
-        assertThat(readSnapshot(GROUP_ID, A).getPosition())
-                .as("the position of the snapshot")
-                .isNotIn(lostPositions);
+        assertThat(snapshot.getPosition()).isEqualTo(lostPosition);
+        assertThat(snapshot.getHistoryId()).isNotEqualTo(lostHistoryId);
     }
 
     @ParameterizedTest
@@ -229,7 +180,7 @@ class PositionScenarioTest {
         script.isolateSites(site);
         script.runFor(2 * LEASE_NANOS);
 
-        assertThat(readSnapshot(GROUP_ID, site).getPosition()).isGreaterThan(lostPositions.getLast());
+        assertThat(readSnapshot(GROUP_ID, site).getPosition()).isEqualTo(lostPositions.getLast());
         assertThat(readSnapshot("idle", site).getPosition()).isEqualTo(1);
     }
 
@@ -268,44 +219,6 @@ class PositionScenarioTest {
         return lostPositions;
     }
 
-    private void assertRecoveryPassesRestore(boolean areWitnessesCutOff, long jumpsAboveTheTime) {
-        Runnable heal = areWitnessesCutOff ? script.isolateSites(D, E) : () -> {};
-        RestoreChunk.Builder chunk = RestoreChunk.newBuilder()
-                .setRestoreId(1)
-                .setIsLast(true)
-                .setMinPosition(1_000 * SimulatedClock.START_WALL_MILLIS + jumpsAboveTheTime * Positions.MIN_JUMP);
-        CommitRequest.Builder restore = script.testbed
-                .client()
-                .createCommit(script.testbed.registry().allocateId())
-                .setRestoreChunk(chunk);
-        script.awaitSuccesses(List.of(script.execute(
-                A, script.createRequest(GROUP_ID).setCommit(restore).build())));
-        long lostPosition = script.commitWrite(A);
-        loseFullSites(heal);
-
-        assertThat(script.commitWrite(A)).as("the position after the recovery").isGreaterThan(lostPosition);
-    }
-
-    @Test
-    void witnessesGetTheEntryThatChangesThePositionOffset() {
-        // The default placement has the nearest sites, so the leader leaves the witnesses out of ordinary entries.
-        script.commitWrites(A, List.of("restored"), 1);
-        script.runFor(LEASE_NANOS);
-        RestoreChunk.Builder chunk =
-                RestoreChunk.newBuilder().setRestoreId(1).setIsLast(true).setMinPosition(Positions.MIN_JUMP);
-        CommitRequest.Builder restore = script.testbed
-                .client()
-                .createCommit(script.testbed.registry().allocateId())
-                .setRestoreChunk(chunk);
-
-        script.execute(A, script.createRequest("restored").setCommit(restore).build())
-                .awaitResponse();
-        script.runFor(LEASE_NANOS);
-
-        assertThat(List.of(A, B, C, D, E))
-                .allMatch(site -> script.describeReplica("restored", site).getCommitPosition() > Positions.MIN_JUMP);
-    }
-
     private void loseFullSites(Runnable heal) {
         List.of(A, B, C)
                 .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
@@ -340,9 +253,9 @@ class PositionScenarioTest {
     }
 
     @Test
-    void positionZeroIsTheEmptyGroupAfterAJump() {
+    void positionZeroIsTheEmptyGroupAfterAShardReset() {
         String groupId = "new";
-        script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1));
+        script.changeMembership(A, MembershipChange.newBuilder().setDeclareRollback(true));
         script.runFor(LEASE_NANOS);
         Request watch = script.createRequest(groupId)
                 .setWatch(WatchRequest.getDefaultInstance())
@@ -353,7 +266,7 @@ class PositionScenarioTest {
                         A, createCommit(0).toBuilder().setGroupId(groupId).build())
                 .awaitResponse();
 
-        assertThat(commit.getPosition()).isEqualTo(Positions.MIN_JUMP + 1);
+        assertThat(commit.getPosition()).isEqualTo(1);
         assertThat(List.of(waitingWatch, script.submit(A, watch)))
                 .allMatch(pending -> pending.awaitResponse().getChanges(0).getPosition() == commit.getPosition());
     }
@@ -369,25 +282,21 @@ class PositionScenarioTest {
     }
 
     @Test
-    void replicaThatLearnsOfADeletionAfterAJumpHidesTheChangesBeforeIt() {
+    void replicaThatLearnsOfADeletionAfterAShardResetHidesTheChangesBeforeIt() {
         Runnable heal = script.dropMessages(
                 sent -> sent.receiverSite() == C && sent.message().getGroupId().equals(GROUP_ID));
         script.commitWrite(A);
         deleteGroup();
-        script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1));
+        script.changeMembership(A, MembershipChange.newBuilder().setDeclareRollback(true));
         script.runFor(LEASE_NANOS / 4);
         heal.run();
         script.runFor(3 * LEASE_NANOS);
 
-        assertThat(submitUnknownWatch(C, Positions.MIN_JUMP + 1)
-                        .awaitResponse()
-                        .getError()
-                        .getMessage())
-                .contains("deleted");
+        assertThat(submitWatch(C, 1).awaitResponse().getError().getMessage()).contains("deleted");
     }
 
     @Test
-    void jumpDoesNotReleaseARefusalThatNamesAnUncommittedPosition() {
+    void shardResetDoesNotReleaseARefusalThatNamesAnUncommittedPosition() {
         script.dropMessages(
                 sent -> sent.senderSite() == A && sent.message().getGroupId().equals(GROUP_ID));
         script.submit(A, script.createWrite(GROUP_ID));
@@ -397,7 +306,7 @@ class PositionScenarioTest {
         script.testbed.client().submitCopy(script.getMachine(B), staleCommit.build(), LEASE_NANOS, responses::add);
         script.runFor(LEASE_NANOS / 4);
 
-        script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1));
+        script.changeMembership(A, MembershipChange.newBuilder().setDeclareRollback(true));
         script.runUntil(() -> !responses.isEmpty());
 
         assertThat(responses.getFirst().getError().getCode()).isNotEqualTo(ErrorCode.STALE_POSITION);
@@ -418,18 +327,6 @@ class PositionScenarioTest {
                 .setBasePosition(basePosition)
                 .setHistoryId(script.getHistoryId(GROUP_ID, basePosition));
         return request.build();
-    }
-
-    private Request createExactRead(long position) {
-        return script.createRequest(GROUP_ID)
-                .setRead(Ledger.createRead(Consistency.EXACT)
-                        .setPosition(position)
-                        .setHistoryId(script.getHistoryId(GROUP_ID, position)))
-                .build();
-    }
-
-    private ErrorCode executeForCode(Request request) {
-        return script.execute(A, request).awaitResponse().getError().getCode();
     }
 
     private PendingResponse submitWatch(int site, long afterPosition) {

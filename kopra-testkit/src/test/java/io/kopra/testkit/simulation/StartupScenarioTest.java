@@ -11,7 +11,6 @@ import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
-import io.kopra.api.Positions;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
@@ -223,7 +222,7 @@ class StartupScenarioTest {
     }
 
     @Test
-    void rebootedClusterRunsWithinALeaseDurationAndCommitsOneJump() {
+    void rebootedClusterRunsWithinALeaseDurationAndCommitsOneGeneration() {
         script.commitWrite(A);
 
         script.cluster.getMachines().forEach(machine -> machine.cutPower().run());
@@ -233,13 +232,15 @@ class StartupScenarioTest {
                 .map(this::getStatus)
                 .allMatch(status -> status.getState() == NodeState.RUNNING);
         long startNanos = script.getNowNanos();
-        assertThat(script.commitWrite(A)).isBetween(Positions.MIN_JUMP, 2 * Positions.MIN_JUMP);
+        assertThat(script.commitWrite(A)).isEqualTo(3);
         assertThat(script.getNowNanos() - startNanos)
                 .as("the latency of the first commit")
                 .isLessThanOrEqualTo(ROUND_TRIP_NANOS);
         script.runFor(5 * LEASE_NANOS);
         List<ShardMap> shardMaps = script.cluster.getMembership().listMaps();
-        assertThat(shardMaps).as("the first map, the jump and its confirmation").hasSize(3);
+        assertThat(shardMaps)
+                .as("the first map, the new generation and its confirmation")
+                .hasSize(3);
         assertThat(shardMaps.getLast().getShardsList())
                 .isEqualTo(shardMaps.get(1).getShardsList());
         assertThat(List.of(A, B, C, D, E))

@@ -247,7 +247,7 @@ final class CopyPage {
                         .setHasRows(replica.hasRows())
                         .setRequestsRows(mustHoldRows(group));
                 if (mustGiveUpRows(group)) {
-                    pulledGroup.setLostState(localVoter.applyJump(replica, replica.getState()));
+                    pulledGroup.setLostState(replica.getState());
                 }
                 if (needsReplay(group)) {
                     pulledGroup.setBasePosition(group.headers[index].getCommitPosition());
@@ -278,13 +278,9 @@ final class CopyPage {
                 .reduce(0, Math::max);
         if (replica.getStablePosition() < replica.getLastPosition()
                 || (replica.getStablePosition() <= listedPosition && mayHoldEffects(group))) {
-            // A restore in the tail may have been acknowledged, and positions must stay above it.
-            GroupState.Builder state = localVoter.applyJump(replica, replica.getState()).toBuilder()
-                    .setPositionOffset(
-                            replica.getStateAt(replica.getLastPosition()).getPositionOffset());
             Skip.Builder skip = Skip.newBuilder()
                     .setPosition(Math.max(listedPosition, replica.getLastPosition()) + 1)
-                    .setState(state);
+                    .setState(replica.getState());
             replicaLog.logRecord(replica, GroupRecord.newBuilder().setSkip(skip));
         }
     }
@@ -412,7 +408,7 @@ final class CopyPage {
         if (lacksRows(group) && group.isLost) {
             runtime.countEvent(EventCounts.Event.EMPTIED_GROUPS);
             // The rows change without an entry, so the history id must change with them.
-            GroupState.Builder state = localVoter.applyJump(replica, replica.getState()).toBuilder()
+            GroupState.Builder state = replica.getState().toBuilder()
                     .setHistoryId(HistoryChain.computeRecoveredId(HistoryIds.NONE, replica.getCommitPosition()))
                     .clearOutboxMessageCount()
                     .clearFirstOutboxPosition()

@@ -122,10 +122,7 @@ final class CopyStream implements AutoCloseable {
         }
 
         GroupRecord.Builder readRecord(int maxBytes, boolean isLargeRead) {
-            // The copy may end after any record, with rows from before a jump that this replica has applied.
-            long requiredJumpOffset =
-                    Math.max(header.getRequiredJumpOffset(), header.getState().getJumpOffset());
-            GroupRecord.Builder record = GroupRecord.newBuilder().setRequiredJumpOffset(requiredJumpOffset);
+            GroupRecord.Builder record = GroupRecord.newBuilder();
             if (!isStarted) {
                 isStarted = true;
                 record.setPromisedBallot(ReplicaCodec.getPromisedBallot(header));
@@ -175,10 +172,7 @@ final class CopyStream implements AutoCloseable {
                             .setHistoryId(HistoryChain.computeRecoveredId(
                                     HistoryChain.getHistoryId(header.getCommitPosition(), header.getState()),
                                     commitPosition))
-                            .setPlacement(receiver.getLostState().getPlacement())
-                            .setPositionOffset(receiver.getLostState().getPositionOffset())
-                            .setJumpOffset(receiver.getLostState().getJumpOffset())
-                            .setJumpLogPosition(receiver.getLostState().getJumpLogPosition());
+                            .setPlacement(receiver.getLostState().getPlacement());
                 }
             }
             return nextRowKey.isEmpty();

@@ -7,7 +7,6 @@ import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.Lane;
-import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.JumpRequest;
@@ -55,14 +54,6 @@ public final class JumpRequester {
 
     /** Requires a new jump if {@code next} undoes one. Must precede the saving of that map, so that a restart finds the need. */
     public void checkNextMap(ShardMap next) {
-        long undoneOffset = ClientPositions.findUndoneOffset(
-                topology.getShardMap(), next, topology.getSite(), topology.getMemberId());
-        if (undoneOffset > 0) {
-            // The other branch of the map may already have the present token.
-            token += 2;
-            peerRecords.saveUndoneOffset(Math.max(undoneOffset, peerRecords.getUndoneOffset()));
-            topology.getPendingJumps().setJumpRequired(true);
-        }
         if (undoesField(next, Shard::getGeneration)) {
             // The other branch of the map may already have the present token.
             token += 2;
@@ -96,7 +87,6 @@ public final class JumpRequester {
                             .addAllSkippedMemberIds(skippedIds)
                             .build());
         } else if (member != null && member.getJumpToken() == token) {
-            peerRecords.saveUndoneOffset(0);
             peerRecords.saveGenerationNeed(false, false);
             topology.getPendingJumps().setJumpRequired(false);
         } else if (topology.getPendingJumps().isJumpRequired()) {
@@ -106,7 +96,6 @@ public final class JumpRequester {
                             .setMemberId(ownId)
                             .setToken(token)
                             .setIsForced(check.isForced() || peerRecords.needsResetToken())
-                            .setUndoneOffset(peerRecords.getUndoneOffset())
                             .build());
         }
     }

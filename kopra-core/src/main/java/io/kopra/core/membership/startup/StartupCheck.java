@@ -6,7 +6,6 @@ import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.DirectSender;
 import io.kopra.core.environment.SyncWatermark;
-import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.ShardRecords;
@@ -140,10 +139,7 @@ public final class StartupCheck {
                 .setMaxLeaseNanos(Math.max(
                         nodeRecord.getMaxLeaseNanos(), runtime.intervals().leaseNanos()))
                 .setNeedsGeneration(nodeRecord.getNeedsGeneration() || undoesField(Shard::getGeneration))
-                .setNeedsResetToken(nodeRecord.getNeedsResetToken() || isForced() || undoesField(Shard::getResetToken))
-                .setUndoneOffset(Math.max(
-                        nodeRecord.getUndoneOffset(),
-                        ClientPositions.findUndoneOffset(diskShardMap, shardMap, nodeRecord.getSite(), getMemberId())));
+                .setNeedsResetToken(nodeRecord.getNeedsResetToken() || isForced() || undoesField(Shard::getResetToken));
         if (isDiskProven || shardMap.getSitesCount() == 1) {
             return next.build();
         }

@@ -1,6 +1,5 @@
 package io.kopra.testkit.history.check;
 
-import io.kopra.api.Positions;
 import io.kopra.testkit.history.Event.Outage;
 import io.kopra.testkit.history.Event.Outcome;
 import io.kopra.testkit.history.Event.PlacementChange;
@@ -18,7 +17,7 @@ import java.util.stream.LongStream;
 
 /** Compares the outcome of each write with the final lists. */
 record WriteChecker(List<History> histories, Map<Integer, FinalList> lists, Violations violations) {
-    /** Divides the offset of every shard: see {@link Positions#chooseInitialOffset} and {@link Positions#chooseExtraJump}. */
+    /** Divides the offset of every shard in a cluster that was upgraded from data format 6. */
     private static final long OFFSET_UNIT = 1_000;
 
     void checkWrites() {

@@ -51,11 +51,9 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             GroupHistory history,
             ResponseChecker responses,
             DataOrderChecker dataOrder,
-            ResetTokenChecker resetTokens,
-            PositionOrderChecker positionOrder) {}
+            ResetTokenChecker resetTokens) {}
 
-    private record PendingCall(
-            Machine machine, Request request, ResponseChecker.Arrival arrival, long floorClientPosition) {}
+    private record PendingCall(Machine machine, Request request, ResponseChecker.Arrival arrival) {}
 
     private static final List<Query> LEDGER_QUERIES =
             Ledger.createRead(Consistency.CURRENT).getQueriesList();
@@ -223,16 +221,11 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         if (call.hasDelivery()) {
             return;
         }
-        Request request = OffsetChecker.removeOffsets(call.getRequest());
+        Request request = call.getRequest();
         GroupChecks checks = getChecks(request.getGroupId());
         checks.dataOrder.recordRequest(request);
         pendingCalls.put(
-                request.getRequestId(),
-                new PendingCall(
-                        machine,
-                        request,
-                        checks.responses.recordRequest(request),
-                        checks.positionOrder.getHighestPosition()));
+                request.getRequestId(), new PendingCall(machine, request, checks.responses.recordRequest(request)));
     }
 
     @Override
@@ -248,22 +241,17 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                     "%s answers request %d twice, or with another id".formatted(machine, request.getRequestId()));
         }
         GroupChecks checks = getChecks(request.getGroupId());
-        if (!OffsetChecker.checkResponse(request, response)) {
-            Response logResponse = OffsetChecker.removeOffsets(response);
-            HistoryNode node = checks.responses.checkResponse(pending.request, pending.arrival, logResponse);
-            if (node != null && node.isDurable && isLedgerRequest(request)) {
-                checks.dataOrder.checkResponse(pending.request, logResponse);
-            }
-            if (node != null && request.hasRead() && !response.hasError()) {
-                checks.resetTokens.checkToken(
-                        response.getResetToken(),
-                        node,
-                        checks.history.findLastReset(node).orElse(checks.tree.getRoot()),
-                        resetsByShard.get(Shards.computeShard(request.getGroupId(), resetsByShard.size())));
-            }
+
+        HistoryNode node = checks.responses.checkResponse(pending.request, pending.arrival, response);
+        if (node != null && node.isDurable && isLedgerRequest(request)) {
+            checks.dataOrder.checkResponse(pending.request, response);
         }
-        if (!checks.consensus.hasPermittedLoss() && !membership.hasPermittedMapLoss()) {
-            checks.positionOrder.checkResponse(request, pending.floorClientPosition, response);
+        if (node != null && request.hasRead() && !response.hasError()) {
+            checks.resetTokens.checkToken(
+                    response.getResetToken(),
+                    node,
+                    checks.history.findLastReset(node).orElse(checks.tree.getRoot()),
+                    resetsByShard.get(Shards.computeShard(request.getGroupId(), resetsByShard.size())));
         }
     }
 
@@ -402,8 +390,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                     history,
                     new ResponseChecker(groupId, consensus, tree, history, registry),
                     dataOrder,
-                    new ResetTokenChecker(groupId),
-                    new PositionOrderChecker(groupId));
+                    new ResetTokenChecker(groupId));
         });
     }
 }

@@ -47,7 +47,7 @@ public enum FaultKind {
     DRAINED_NODE(MembershipFaults::drainNode),
     DECOMMISSIONED_NODE(MembershipFaults::decommissionNode),
     REPLACED_NODE(MembershipFaults::replaceNode),
-    POSITION_JUMP(MembershipFaults::raisePositions),
+    SHARD_RESET(MembershipFaults::resetShards),
     DAMAGED_LAST_FRAME(MembershipFaults::damageLastFrames),
     FAILURE_DURING_MOVE(MembershipFaults::failDuringMove),
     LOST_VOTE(MembershipFaults::loseVote),

@@ -148,10 +148,9 @@ final class MembershipFaults {
                                 .setNewAddress(spare.getAddress())));
     }
 
-    /** Does what a restore from another cluster does first, while clients hold positions. */
-    static void raisePositions(Fault fault) {
-        long offset = fault.cluster.getMembership().getLatestMap().getPositionOffset();
-        submitChange(fault, MembershipChange.newBuilder().setMinPosition(offset + 1));
+    /** Gives every shard a new epoch, generation and reset token, although no commit is lost. */
+    static void resetShards(Fault fault) {
+        submitChange(fault, MembershipChange.newBuilder().setDeclareRollback(true));
     }
 
     private static Machine findSpare(Fault fault, int site) {

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.Counters;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
-import io.kopra.api.Positions;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.DeleteGroup;
@@ -112,18 +111,6 @@ class HistoryCheckTest {
         Action second = registry.createAction();
         submitCommit(second, 0L);
         assertViolates("base position", () -> chooseEntry(second, 2));
-    }
-
-    @Test
-    void rejectsCommitOnAPositionFromBeforeAJump() {
-        commitFirstAction();
-        Action second = registry.createAction();
-        Call commit = submitCommit(second, 1L);
-        chooseEntry(second, 2);
-
-        assertViolates(
-                "reused position",
-                () -> answerCall(commit, createAcknowledgement(2).setPosition(Positions.MIN_JUMP + 2)));
     }
 
     @Test

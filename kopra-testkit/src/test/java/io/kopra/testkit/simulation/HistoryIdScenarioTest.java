@@ -10,69 +10,69 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kopra.api.Positions;
+import io.kopra.api.ReadVersion;
+import io.kopra.api.proto.Change;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
-import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
-import io.kopra.testkit.simulation.check.OffsetChecker;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Schedules in which a majority may have lost commits, or nodes learn of a position jump at different times. */
-class JumpScenarioTest {
+/** Schedules in which a majority may have lost commits, so that positions can repeat. */
+class HistoryIdScenarioTest {
     private static final List<Integer> ALL_SITES = List.of(A, B, C, D, E);
 
     private final ScriptedCluster script = ScriptedCluster.startWithGroup();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void positionsAreNotReusedAfterEveryDiskIsRestored(boolean keepsWatermarks) {
+    void lostCommitIsNoBaseAfterEveryDiskIsRestored(boolean keepsWatermarks) {
         List<Runnable> restarts = stopSites(ALL_SITES);
         List<MachineData.Backup> backups = createBackups(ALL_SITES);
         restarts.forEach(Runnable::run);
-        long lostPosition = commitLostWrites();
+        Response lostCommit = commitLostWrites();
 
         restoreBackups(ALL_SITES, backups, keepsWatermarks);
 
-        assertRefusesPosition(A, lostPosition);
+        assertRefusesLostCommit(A, lostCommit);
     }
 
     @Test
-    void positionsAreNotReusedWhileAMinorityKeepsRunning() {
+    void lostCommitIsNoBaseWhileAMinorityKeepsRunning() {
         List<Integer> sites = List.of(A, B, C);
         Runnable heal = script.isolateSites(D, E);
         List<Runnable> restarts = stopSites(sites);
         List<MachineData.Backup> backups = createBackups(sites);
         restarts.forEach(Runnable::run);
-        long lostPosition = commitLostWrites();
+        Response lostCommit = commitLostWrites();
 
         restoreBackups(sites, backups, false);
         heal.run();
 
-        assertRefusesPosition(D, lostPosition);
+        assertRefusesLostCommit(D, lostCommit);
     }
 
     @Test
-    void positionsAreNotReusedAfterAForcedStartOnAnOldDisk() {
+    void lostCommitIsNoBaseAfterAForcedStartOnAnOldDisk() {
         Runnable heal = script.isolateSites(D, E);
         List<MachineData.Backup> backups = createBackups(List.of(C));
-        long lostPosition = commitLostWrites();
+        Response lostCommit = commitLostWrites();
         stopSites(List.of(A, B));
         restoreBackups(List.of(C), backups, false);
         heal.run();
@@ -80,15 +80,15 @@ class JumpScenarioTest {
 
         script.changeMembership(C, MembershipChange.newBuilder().setForceStart(true));
 
-        assertRefusesPosition(C, lostPosition);
+        assertRefusesLostCommit(C, lostCommit);
         // An incremental backup compares this before it takes an equal log position for an unchanged group.
         assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
-                .extracting(Shard::getRecoveryCount)
-                .containsOnly(1);
+                .extracting(Shard::getGeneration)
+                .doesNotContain(0L);
     }
 
     @Test
-    void positionsOfOneSiteJumpAfterARebootButNotAfterARestart() {
+    void positionsOfOneSiteAreConsecutiveAcrossARestartAndAReboot() {
         ScriptedCluster oneSite = new ScriptedCluster(Timing.DEFAULT, List.of(1));
         oneSite.cluster.startNodes();
         oneSite.commitWrite(A);
@@ -96,11 +96,11 @@ class JumpScenarioTest {
         oneSite.getMachine(A).killProcess().run();
         assertThat(oneSite.commitWrite(A)).isEqualTo(2);
         oneSite.getMachine(A).cutPower().run();
-        assertThat(oneSite.commitWrite(A)).isGreaterThan(Positions.MIN_JUMP);
+        assertThat(oneSite.commitWrite(A)).isEqualTo(3);
     }
 
     @Test
-    void restartBeforeTheJumpDoesNotCancelIt() {
+    void restartBeforeTheNewGenerationDoesNotCancelIt() {
         Runnable heal = script.dropMessages(_ -> true);
         ALL_SITES.forEach(site -> script.getMachine(site).cutPower().run());
         script.runUntil(() -> ALL_SITES.stream().allMatch(this::isRunning));
@@ -109,49 +109,30 @@ class JumpScenarioTest {
         stopSites(ALL_SITES).forEach(Runnable::run);
         heal.run();
 
-        assertRefusesPosition(A, 1);
+        script.commitWrite(A);
+        assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
+                .extracting(Shard::getGeneration)
+                .doesNotContain(0L);
         script.auditCluster();
     }
 
     @Test
-    void positionsDoNotJumpAfterAMinorityRebootsOrEveryProcessRestarts() {
+    void generationIsUnchangedAfterAMinorityRebootsOrEveryProcessRestarts() {
         List.of(A, B).forEach(site -> script.getMachine(site).cutPower().run());
         script.runUntil(() -> ALL_SITES.stream()
                 .allMatch(site -> isRunning(site) && script.getMachine(site).hasSyncWatermark()));
         stopSites(ALL_SITES).forEach(Runnable::run);
 
-        assertThat(script.commitWrite(A)).isLessThan(10);
+        script.commitWrite(A);
+        assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
+                .extracting(Shard::getGeneration)
+                .containsOnly(0L);
     }
 
-    @Test
-    void currentReadsDoNotGoBackWhileAReaderLacksTheJump() {
-        script.makeReader(GROUP_ID, B);
-        Runnable heal = script.isolateSites(B);
-        script.getMachine(A)
-                .changeMembership(
-                        MembershipChange.newBuilder().setMinPosition(1).build(), _ -> {});
-        List<PendingResponse> homeReads = new ArrayList<>();
-        long initialReadCount = script.getCounter(B, "local_reads");
-        while (homeReads.stream()
-                .noneMatch(read -> read.isAnswered() && read.awaitResponse().getPosition() > Positions.MIN_JUMP)) {
-            assertThat(homeReads).hasSizeLessThan(1_000);
-            homeReads.add(script.submit(A, script.createRead(GROUP_ID)));
-            script.submit(B, script.createRead(GROUP_ID));
-            script.runFor(ROUND_TRIP_NANOS / 9);
-        }
-
-        Response laterRead = script.submit(B, script.createRead(GROUP_ID)).awaitResponse();
-
-        assertThat(script.getCounter(B, "local_reads")).isGreaterThan(initialReadCount);
-        assertThat(laterRead.getError().getCode()).isEqualTo(ErrorCode.NO_MAJORITY);
-        heal.run();
-        script.auditCluster();
-    }
-
-    /** Unless the group is idle, the first power loss leaves the write in a tail, which commits with the jump's entry. */
+    /** Unless the group is idle, the first power loss leaves the write in a tail. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void isolatedSiteServesAReadOfAtLeastAPositionFromBeforeTwoJumps(boolean isGroupIdle) {
+    void isolatedSiteServesAReadOfAtLeastAPositionFromBeforeTwoReboots(boolean isGroupIdle) {
         long position = script.commitWrite(A);
         if (isGroupIdle) {
             script.runFor(LEASE_NANOS);
@@ -165,84 +146,21 @@ class JumpScenarioTest {
         Response response = readAtLeast(A, position);
 
         assertThat(response.hasError()).isFalse();
-        assertThat(OffsetChecker.removeOffset(response.getPosition())).isEqualTo(isGroupIdle ? position : position + 1);
-        assertThat(response.getPosition() == position).isEqualTo(isGroupIdle);
-        assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
-                .extracting(Shard::getRecoveryCount)
-                .containsOnly(2);
+        assertThat(response.getPosition()).isEqualTo(position);
     }
 
     @Test
-    void isolatedSiteRefusesAPositionFromBeforeAJumpThatItsReplicaLacks() {
+    void isolatedSiteRefusesAPositionFromBeforeARebootThatItsReplicaLacks() {
         script.dropMessages(message ->
                 message.receiverSite() == C && message.body().groupId().equals(GROUP_ID));
         long position = script.commitWrite(A);
         List.of(A, B, D).forEach(site -> script.getMachine(site).cutPower().run());
-        assertThat(script.commitWrite(A)).isGreaterThan(Positions.MIN_JUMP);
+        script.commitWrite(A);
         script.runFor(2 * LEASE_NANOS);
         script.isolateSites(C);
         script.runFor(2 * LEASE_NANOS);
 
         assertThat(readAtLeast(C, position).getError().getCode()).isEqualTo(ErrorCode.NO_MAJORITY);
-    }
-
-    @Test
-    void commitAcrossAJumpHasAHigherPositionThanAReadThatLacksIt() {
-        Runnable heal = script.dropMessages(message -> message.body().groupId().equals(GROUP_ID));
-        PendingResponse write = script.execute(A, script.createWrite(GROUP_ID));
-        script.runFor(ROUND_TRIP_NANOS);
-        script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1));
-        script.runFor(LEASE_NANOS / 2);
-        Request.Builder read = script.createRead(GROUP_ID).toBuilder();
-        read.getReadBuilder().setConsistency(Consistency.SNAPSHOT);
-        Response snapshot =
-                script.awaitSuccesses(List.of(script.submit(A, read.build()))).getFirst();
-        assertThat(Ledger.decodeCount(snapshot)).isZero();
-
-        heal.run();
-
-        assertThat(script.awaitSuccesses(List.of(write)).getFirst().getPosition())
-                .as("the position of a commit that the read lacks")
-                .isGreaterThan(snapshot.getPosition());
-    }
-
-    @Test
-    void tailOfADeposedLeaderCannotCommitAfterACurrentReadWithTheJump() {
-        Runnable healMessages =
-                script.dropMessages(message -> message.body().groupId().equals(GROUP_ID));
-        Request write = script.createWrite(GROUP_ID);
-        script.submit(A, write);
-        script.runFor(ROUND_TRIP_NANOS);
-        Runnable restart = script.getMachine(A).killProcess();
-        healMessages.run();
-        script.runFor(2 * LEASE_NANOS);
-        script.changeMembership(B, MembershipChange.newBuilder().setMinPosition(1));
-        Response read = script.awaitSuccesses(List.of(script.execute(B, script.createRead(GROUP_ID))))
-                .getFirst();
-        assertThat(Ledger.decodeCount(read)).isZero();
-        assertThat(read.getPosition()).isGreaterThan(Positions.MIN_JUMP);
-
-        restart.run();
-        stopSites(List.of(B, C));
-        script.runFor(2 * LEASE_NANOS);
-        Request.Builder resend = write.toBuilder();
-        resend.getCommitBuilder().setIsResend(true);
-
-        assertThat(script.awaitSuccesses(List.of(script.execute(A, resend.build())))
-                        .getFirst()
-                        .getPosition())
-                .isGreaterThan(read.getPosition());
-    }
-
-    @Test
-    void snapshotOfALaggingReplicaIsBelowACommitFromBeforeTheJump() {
-        script.dropMessages(message ->
-                message.receiverSite() == C && message.body().groupId().equals(GROUP_ID));
-        long position = script.commitWrite(A);
-        script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1));
-        script.runFor(LEASE_NANOS / 4);
-
-        assertThat(readSnapshot(C).getPosition()).isLessThan(position);
     }
 
     @ParameterizedTest
@@ -252,8 +170,9 @@ class JumpScenarioTest {
         script.isolateSites(B);
         script.getMachine(A)
                 .changeMembership(
-                        MembershipChange.newBuilder().setMinPosition(1).build(), _ -> {});
-        script.runUntil(() -> script.cluster.getMembership().getLatestMap().getPositionOffset() > 0);
+                        MembershipChange.newBuilder().setDeclareRollback(true).build(), _ -> {});
+        script.runUntil(
+                () -> script.cluster.getMembership().getLatestMap().getShards(0).getGeneration() != 0);
         script.runFor(ROUND_TRIP_NANOS);
         if (restartsSite) {
             script.getMachine(C).killProcess().run();
@@ -273,54 +192,62 @@ class JumpScenarioTest {
 
     @ParameterizedTest
     @ValueSource(ints = {A, C, E})
-    void firstCurrentReadAfterAJumpGivesABasePosition(int site) {
+    void powerLossOfAllSitesCostsNoCommitAndKeepsEveryBase(int site) {
+        script.commitWrite(A);
+        Response earlier = executeRequest(A, script.createRead(GROUP_ID));
         rebootAllSites();
-        assertThat(readSnapshot(A).getPosition()).isEqualTo(1);
 
-        long position = script.awaitSuccesses(List.of(script.submit(site, script.createRead(GROUP_ID))))
-                .getFirst()
-                .getPosition();
+        PendingResponse watch = script.submit(site, createWatch(earlier, /* isPositionsOnly= */ false));
+        Response current = executeRequest(site, script.createRead(GROUP_ID));
+        executeRequest(site, createExactRead(earlier));
+        Response commit = executeRequest(site, createWriteOn(earlier));
 
-        Request.Builder write = script.createWrite(GROUP_ID).toBuilder();
-        write.getCommitBuilder().setBasePosition(position).setHistoryId(script.getHistoryId(GROUP_ID, position));
-        assertThat(position).isGreaterThan(Positions.MIN_JUMP);
-        assertThat(script.execute(site, write.build()).awaitResponse().getPosition())
-                .isEqualTo(position + 1);
-        assertThat(script.readCount(GROUP_ID, site)).isEqualTo(1);
+        assertThat(ReadVersion.fromResponse(current)).isEqualTo(ReadVersion.fromResponse(earlier));
+        assertThat(commit.getPosition()).isEqualTo(earlier.getPosition() + 1);
+        assertThat(watch.awaitResponse().getChangesList())
+                .extracting(Change::getHistoryId)
+                .containsExactly(commit.getHistoryId());
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"write", "exact read", "watch", "watch of positions"})
-    void firstRequestAfterAJumpDoesNotAcceptTheLastPositionBeforeIt(String kind) {
-        rebootAllSites();
-        Request.Builder request = script.createRequest(GROUP_ID);
-        switch (kind) {
-            case "write" ->
-                request.setCommit(script.createWrite(GROUP_ID).getCommit().toBuilder()
-                        .setBasePosition(1)
-                        .setHistoryId(script.getHistoryId(GROUP_ID, 1)));
-            case "exact read" ->
-                request.setRead(Ledger.createRead(Consistency.EXACT)
-                        .setPosition(1)
-                        .setHistoryId(script.getHistoryId(GROUP_ID, 1)));
-            default ->
-                request.getWatchBuilder()
-                        .setAfterPosition(1)
-                        .setHistoryId(script.getHistoryId(GROUP_ID, 1))
-                        .setIsPositionsOnly(!kind.equals("watch"));
+    /** Both boots from the copy have the same incarnation and ballot, so only their run ids differ. */
+    @Test
+    void transactionIdThatIsRepeatedAfterARollbackGetsAnotherHistoryId() {
+        ScriptedCluster oneSite = new ScriptedCluster(Timing.DEFAULT, List.of(1));
+        oneSite.cluster.startNodes();
+        oneSite.commitWrite(A);
+        MachineData data = oneSite.getMachine(A).getData();
+        MachineData.Backup backup = data.createBackup();
+        Request write = oneSite.createWrite(GROUP_ID);
+        List<Response> commits = new ArrayList<>();
+        for (int bootCount = 0; bootCount < 2; bootCount++) {
+            data.restoreBackup(backup, false).run();
+            oneSite.runFor(3 * LEASE_NANOS);
+            commits.addAll(oneSite.awaitSuccesses(List.of(oneSite.submit(A, write))));
         }
 
-        Response response = script.submit(A, request.build()).awaitResponse();
-
-        switch (kind) {
-            case "watch" -> assertThat(response.getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
-            case "watch of positions" -> assertThat(response.getPosition()).isGreaterThan(Positions.MIN_JUMP);
-            default -> assertThat(response.getError().getCode()).isEqualTo(ErrorCode.STALE_POSITION);
-        }
+        assertThat(commits).map(Response::getPosition).containsExactly(2L, 2L);
+        assertThat(commits).map(Response::getHistoryId).doesNotHaveDuplicates();
     }
 
     @Test
-    void shardThatWaitsForAJumpServesOnlyTheMinimumPositionsThatItHas() {
+    void lostCommitIsNoBaseAfterARecovery() {
+        Runnable heal = script.dropMessages(sent -> sent.receiverSite() == C || sent.receiverSite() == E);
+        script.commitWrites(A, List.of(GROUP_ID), 3);
+        Response lostCommit = commitLostWrites();
+        List.of(A, B, D)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(1, 2, 4));
+        assertThat(script.changeMembership(C, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
+                .isNull();
+        script.awaitSettledMembers();
+
+        assertRefusesLostCommit(C, lostCommit);
+    }
+
+    @Test
+    void shardThatWaitsForANewGenerationServesOnlyTheMinimumPositionsThatItHas() {
         long position = script.commitWrite(A);
         script.runFor(LEASE_NANOS);
         Runnable heal = script.dropMessages(message -> !message.body().groupId().equals(GROUP_ID));
@@ -335,23 +262,22 @@ class JumpScenarioTest {
     }
 
     @Test
-    void positionsPassThoseOfSeveralLostJumps() {
+    void lostCommitIsNoBaseAfterARollbackPastSeveralReboots() {
         List<Runnable> restarts = stopSites(ALL_SITES);
         List<MachineData.Backup> backups = createBackups(ALL_SITES);
         restarts.forEach(Runnable::run);
         for (int rebootCount = 0; rebootCount < 3; rebootCount++) {
             rebootAllSites();
         }
-        long lostPosition = commitLostWrites();
+        Response lostCommit = commitLostWrites();
 
         restoreBackups(ALL_SITES, backups, false);
 
-        assertThat(script.commitWrite(A)).isGreaterThan(lostPosition);
-        assertRefusesPosition(A, lostPosition);
+        assertRefusesLostCommit(A, lostCommit);
     }
 
     @Test
-    void snapshotDoesNotShowARestoredTailAtALostPosition() {
+    void snapshotDoesNotShowARestoredTailWithALostHistoryId() {
         script.commitWrite(A);
         script.runFor(LEASE_NANOS);
         Runnable heal = script.dropMessages(message -> message.body().groupId().equals(GROUP_ID));
@@ -361,7 +287,7 @@ class JumpScenarioTest {
         List<MachineData.Backup> backups = createBackups(ALL_SITES);
         heal.run();
         restarts.subList(B, E + 1).forEach(Runnable::run);
-        long lostPosition = script.commitWrite(B);
+        long lostHistoryId = script.getHistoryId(GROUP_ID, script.commitWrite(B));
         restarts.getFirst().run();
 
         restoreBackups(ALL_SITES, backups, false);
@@ -371,47 +297,9 @@ class JumpScenarioTest {
             snapshots.add(script.submit(A, createSnapshotRead()));
             script.runFor(ROUND_TRIP_NANOS / 3);
         }
-        assertThat(snapshots.stream().map(snapshot -> snapshot.awaitResponse().getPosition()))
-                .doesNotContain(lostPosition);
+        assertThat(snapshots.stream().map(snapshot -> snapshot.awaitResponse().getHistoryId()))
+                .doesNotContain(lostHistoryId);
         assertThat(script.readCount(GROUP_ID, A)).as("the count with the tail").isEqualTo(2);
-    }
-
-    @Test
-    void replicaThatHasCommittedATailAfterAJumpHidesItAcrossARestart() {
-        Runnable heal = commitTailWithoutJumpEntry();
-        script.getMachine(A).killProcess().run();
-        script.runUntil(() -> isRunning(A));
-
-        PendingResponse snapshot = script.submit(A, createSnapshotRead());
-        script.runFor(LEASE_NANOS / 4);
-        heal.run();
-
-        assertThat(script.awaitSuccesses(List.of(snapshot)).getFirst().getPosition())
-                .isGreaterThan(Positions.MIN_JUMP);
-    }
-
-    @Test
-    void snapshotThatWaitsForAJumpEntryFailsWhenTheMajorityIsLost() {
-        commitTailWithoutJumpEntry();
-        PendingResponse snapshot = script.submit(A, createSnapshotRead());
-
-        script.isolateSites(A);
-
-        assertThat(snapshot.awaitResponse().getError().getCode()).isEqualTo(ErrorCode.NO_MAJORITY);
-    }
-
-    /** Returns the action that lets the group's messages pass again. */
-    private Runnable commitTailWithoutJumpEntry() {
-        Runnable heal = script.dropMessages(message -> message.body().groupId().equals(GROUP_ID));
-        PendingResponse write = script.submit(A, script.createWrite(GROUP_ID));
-        script.runFor(ROUND_TRIP_NANOS);
-        script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1));
-        script.runFor(LEASE_NANOS / 2);
-        heal.run();
-        script.runUntil(write::isAnswered);
-        heal = script.dropMessages(message -> message.body().groupId().equals(GROUP_ID));
-        script.runFor(LEASE_NANOS / 4);
-        return heal;
     }
 
     @ParameterizedTest
@@ -432,15 +320,14 @@ class JumpScenarioTest {
                 .isEmpty();
     }
 
-    /** There are more groups than {@code JumpEntries} has pending requests. */
     @Test
-    void isolatedSiteServesSnapshotsOfEarlierCommitsThatItLearnedAfterAJump() {
+    void isolatedSiteServesSnapshotsOfEarlierCommitsThatItLearnedAfterAShardReset() {
         List<String> groupIds = ScriptedCluster.listGroupIds(300);
         script.createGroups(groupIds);
         Runnable restart = script.getMachine(C).killProcess();
         script.commitWrites(A, groupIds, 1);
         script.runFor(LEASE_NANOS);
-        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1)))
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setDeclareRollback(true)))
                 .isNull();
         restart.run();
         script.runFor(5 * LEASE_NANOS);
@@ -456,7 +343,7 @@ class JumpScenarioTest {
     }
 
     @Test
-    void isolatedSiteServesASnapshotOfRowsThatItCopiedAfterAJump() {
+    void isolatedSiteServesASnapshotOfRowsThatItCopiedAfterAShardReset() {
         Runnable restart = script.getMachine(C).killProcess();
         script.commitWrites(A, List.of(GROUP_ID), 10);
         script.runFor(Timing.DEFAULT.promotionDelay().toNanos() + LEASE_NANOS);
@@ -464,7 +351,7 @@ class JumpScenarioTest {
             script.commitWrites(A, List.of(GROUP_ID), 100);
         }
         script.runFor(2 * LEASE_NANOS);
-        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1)))
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setDeclareRollback(true)))
                 .isNull();
         restart.run();
         script.runUntil(() -> isRunning(C));
@@ -474,60 +361,9 @@ class JumpScenarioTest {
         assertThat(readSnapshotInIsolation(C).getError().getMessage()).isEmpty();
     }
 
+    /** The tails exceed the limit of a leader, and none can commit before the shard map that has the new generation. */
     @Test
-    void isolatedSiteServesASnapshotAfterARestartHasDroppedItsJumpRequest() {
-        Runnable restart = script.getMachine(C).killProcess();
-        script.commitWrite(A);
-        script.runFor(LEASE_NANOS);
-        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1)))
-                .isNull();
-        Runnable heal =
-                script.addRule(transmission -> transmission.dropNodeMessages(NodeMessage.KindCase.FORWARDED_CALL));
-        restart.run();
-        script.runFor(5 * LEASE_NANOS);
-        Runnable secondRestart = script.getMachine(C).killProcess();
-        heal.run();
-        secondRestart.run();
-        script.runFor(10 * LEASE_NANOS);
-
-        assertThat(readSnapshotInIsolation(C).getError().getMessage())
-                .as("the error of the snapshot read")
-                .isEmpty();
-    }
-
-    @Test
-    void failedJumpRequestCountsAsLagAndIsRepeated() {
-        Runnable heal = catchUpWithoutJumpEntry();
-        script.runUntil(() -> getLaggingGroupCount(C) == 1);
-        script.runFor(20 * LEASE_NANOS);
-
-        heal.run();
-        script.runFor(10 * LEASE_NANOS);
-
-        assertThat(getLaggingGroupCount(C)).isZero();
-        assertThat(readSnapshotInIsolation(C).getError().getMessage()).isEmpty();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {B, C})
-    void jumpRequestIsNotRepeatedWhileAVotersDiskIsFull(int fullDiskSite) {
-        Runnable heal = catchUpWithoutJumpEntry();
-        long commitPosition = script.describeReplica(GROUP_ID, A).getCommitPosition();
-        Runnable freeDiskSpace = script.getHardware(fullDiskSite).fullDisk.addHold();
-        script.runFor(20 * LEASE_NANOS);
-
-        heal.run();
-        script.runFor(10 * LEASE_NANOS);
-        assertThat(script.describeReplica(GROUP_ID, A).getCommitPosition()).isEqualTo(commitPosition);
-
-        freeDiskSpace.run();
-        script.runFor(10 * LEASE_NANOS);
-        assertThat(readSnapshotInIsolation(C).getError().getMessage()).isEmpty();
-    }
-
-    /** The tails exceed the limit of a leader, and none can commit before the shard map that has the jump. */
-    @Test
-    void jumpCommitsWhileUncommittedEntriesFillEveryLeader() {
+    void generationCommitsWhileUncommittedEntriesFillEveryLeader() {
         List<String> groupIds = ScriptedCluster.listGroupIds(400);
         script.createGroups(groupIds);
         Runnable heal = script.dropMessages(ScriptedCluster.SentMessage::isAccepted);
@@ -550,16 +386,16 @@ class JumpScenarioTest {
         script.runFor(10 * LEASE_NANOS);
 
         assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
-                .extracting(Shard::getRecoveryCount)
-                .doesNotContain(0);
+                .extracting(Shard::getGeneration)
+                .doesNotContain(0L);
         assertThat(ALL_SITES).allMatch(this::isRunning);
         script.commitWrite(A);
     }
 
     /** The first change gives the system group a placement, so that its witnesses forward their reads. */
     @Test
-    void jumpCommitsWhileBlockedCallsFillEveryNode() {
-        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1)))
+    void generationCommitsWhileBlockedCallsFillEveryNode() {
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setDeclareRollback(true)))
                 .isNull();
         script.runFor(2 * LEASE_NANOS);
         Runnable passMap = script.dropMessages(sent -> sent.body().groupId().equals(ShardRecords.SYSTEM_GROUP_ID));
@@ -607,11 +443,6 @@ class JumpScenarioTest {
                 .build();
     }
 
-    private Response readSnapshot(int site) {
-        return script.awaitSuccesses(List.of(script.submit(site, createSnapshotRead())))
-                .getFirst();
-    }
-
     private Response readAtLeast(int site, long position) {
         Request.Builder read = script.createRead(GROUP_ID).toBuilder();
         read.getReadBuilder().setConsistency(Consistency.AT_LEAST).setPosition(position);
@@ -623,24 +454,6 @@ class JumpScenarioTest {
         script.runUntil(() -> ALL_SITES.stream()
                 .allMatch(site -> isRunning(site) && script.getMachine(site).hasSyncWatermark()));
         script.runFor(2 * LEASE_NANOS);
-    }
-
-    /** C learns a commit from before a jump. Its requests for the jump's entry are dropped until the returned action runs. */
-    private Runnable catchUpWithoutJumpEntry() {
-        Runnable restart = script.getMachine(C).killProcess();
-        script.commitWrite(A);
-        script.runFor(LEASE_NANOS);
-        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setMinPosition(1)))
-                .isNull();
-        Runnable heal =
-                script.addRule(transmission -> transmission.dropNodeMessages(NodeMessage.KindCase.FORWARDED_CALL));
-        restart.run();
-        script.runFor(5 * LEASE_NANOS);
-        return heal;
-    }
-
-    private long getLaggingGroupCount(int site) {
-        return Objects.requireNonNull(script.getMachine(site).getStatus()).getLaggingGroupCount();
     }
 
     private List<Runnable> stopSites(List<Integer> sites) {
@@ -663,9 +476,9 @@ class JumpScenarioTest {
         restarts.forEach(Runnable::run);
     }
 
-    private long commitLostWrites() {
+    private Response commitLostWrites() {
         script.commitWrite(A);
-        return script.commitWrite(A);
+        return executeRequest(A, script.createWrite(GROUP_ID));
     }
 
     private boolean isRunning(int site) {
@@ -673,21 +486,59 @@ class JumpScenarioTest {
         return status != null && status.getState() == NodeState.RUNNING;
     }
 
-    private void assertRefusesPosition(int site, long lostPosition) {
-        assertThat(script.commitWrite(site)).isGreaterThan(Positions.MIN_JUMP);
-        Request.Builder write = script.createWrite(GROUP_ID).toBuilder();
-        write.getCommitBuilder()
-                .setBasePosition(lostPosition)
-                .setHistoryId(script.getHistoryId(GROUP_ID, lostPosition));
-        Request.Builder watch =
-                script.createRequest(GROUP_ID).setWatch(script.createWatchAfter(GROUP_ID, lostPosition));
+    /** Extends the surviving history past the position of {@code lostCommit}. At each step, only its own state is a base. */
+    private void assertRefusesLostCommit(int site, Response lostCommit) {
+        Response current = executeRequest(site, script.createRead(GROUP_ID));
+        assertThat(current.getPosition()).isLessThan(lostCommit.getPosition());
+        while (current.getPosition() <= lostCommit.getPosition() + 1) {
+            assertThat(List.of(createWriteOn(lostCommit), createExactRead(lostCommit)))
+                    .map(request -> script.execute(site, request)
+                            .awaitResponse()
+                            .getError()
+                            .getCode())
+                    .containsOnly(ErrorCode.STALE_POSITION);
+            assertThat(List.of(false, true))
+                    .map(isPositionsOnly -> script.submit(site, createWatch(lostCommit, isPositionsOnly))
+                            .awaitResponse()
+                            .getError()
+                            .getCode())
+                    .containsOnly(ErrorCode.POSITION_TOO_OLD);
+            assertThat(readAtLeast(site, lostCommit.getPosition()).getHistoryId())
+                    .isEqualTo(current.getHistoryId());
 
-        assertThat(script.execute(site, write.build())
-                        .awaitResponse()
-                        .getError()
-                        .getCode())
-                .isEqualTo(ErrorCode.STALE_POSITION);
-        assertThat(script.submit(site, watch.build()).awaitResponse().getError().getCode())
-                .isEqualTo(ErrorCode.POSITION_TOO_OLD);
+            executeRequest(site, createExactRead(current));
+            PendingResponse watch = script.submit(site, createWatch(current, /* isPositionsOnly= */ false));
+            current = executeRequest(site, createWriteOn(current));
+            assertThat(watch.awaitResponse().getChangesList())
+                    .extracting(Change::getHistoryId)
+                    .containsExactly(current.getHistoryId());
+        }
+    }
+
+    private Response executeRequest(int site, Request request) {
+        return script.awaitSuccesses(List.of(script.execute(site, request))).getFirst();
+    }
+
+    private Request createWriteOn(Response base) {
+        Request.Builder write = script.createWrite(GROUP_ID).toBuilder();
+        write.getCommitBuilder().setBasePosition(base.getPosition()).setHistoryId(base.getHistoryId());
+        return write.build();
+    }
+
+    private Request createExactRead(Response base) {
+        return script.createRequest(GROUP_ID)
+                .setRead(Ledger.createRead(Consistency.EXACT)
+                        .setPosition(base.getPosition())
+                        .setHistoryId(base.getHistoryId()))
+                .build();
+    }
+
+    private Request createWatch(Response base, boolean isPositionsOnly) {
+        return script.createRequest(GROUP_ID)
+                .setWatch(WatchRequest.newBuilder()
+                        .setAfterPosition(base.getPosition())
+                        .setHistoryId(base.getHistoryId())
+                        .setIsPositionsOnly(isPositionsOnly))
+                .build();
     }
 }

@@ -357,6 +357,10 @@ public final class Learner {
         } else {
             replica.getActivity().nextFetchNanos = 0;
             retention.reportCatchUp(replica, site);
+            if (batches.isBacklogged() && !learn.getIsBackground() && replica.getMark() != null) {
+                // This reply has filled the backlog, so the Accept that follows it will be dropped.
+                repeatFetchAfterWrite(replica, site);
+            }
         }
     }
 }

@@ -243,7 +243,7 @@ public final class AccountGroup implements ReadTransaction {
                 ReadRequest.newBuilder().setConsistency(Consistency.AT_LEAST).setPosition(version.position());
         Response response = recordFailure(
                 () -> client.executeRead(groupId, request.addAllQueries(queries).build(), storage.timeout()));
-        if (response.getResetToken() != version.resetToken()) {
+        if (response.getResetToken() != version.resetToken() || response.getPosition() < version.position()) {
             throw Refusal.FOLDER_CHANGED.createException("The group " + groupId + " was reset during the command");
         }
         return response.getResultsList();

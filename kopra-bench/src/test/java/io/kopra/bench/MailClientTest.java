@@ -75,6 +75,7 @@ class MailClientTest {
                                 .changes())
                         .extracting(Change::getKind)
                         .containsExactly(Change.Kind.RESET);
+                assertThat(deliverMessage(client).getItemId()).isGreaterThan(lostDelivery.getItemId());
             } else {
                 cluster.client
                         .runTransaction(
@@ -89,6 +90,32 @@ class MailClientTest {
             assertThat(changes).extracting(Change::getKind).containsExactly(Change.Kind.RESET);
             Change delivery = deliverMessage(client);
             assertThat(readChanges(client, changes.getFirst())).containsExactly(delivery);
+        }
+    }
+
+    @Test
+    void keepsADeletedAccountDeletedWhileADevicePolls(@TempDir Path directory) throws IOException {
+        try (SingleNodeCluster cluster = new SingleNodeCluster(directory)) {
+            MailClient client = new MailClient(cluster.client.getAsyncClient(), SingleNodeCluster.TIMEOUT);
+            Change lostDelivery = deliverMessage(client);
+            cluster.client.deleteGroup("alice", SingleNodeCluster.TIMEOUT).requireCommitted();
+
+            List<Change> changes = readChanges(client, lostDelivery);
+            assertThat(changes).extracting(Change::getKind).containsExactly(Change.Kind.RESET);
+            assertThat(readChanges(client, changes.getFirst())).isEmpty();
+            // A client calls this if it has read a restored account just before the deletion.
+            cluster.client
+                    .callProcedure("alice", "mail.reset", ByteString.EMPTY, SingleNodeCluster.TIMEOUT)
+                    .requireCommitted();
+
+            int rowCount = cluster.client
+                    .computeInTransaction(
+                            "alice",
+                            SingleNodeCluster.TIMEOUT,
+                            transaction ->
+                                    transaction.scanRows(KeyRanges.ALL_KEYS, 1).size())
+                    .value();
+            assertThat(rowCount).isZero();
         }
     }
 

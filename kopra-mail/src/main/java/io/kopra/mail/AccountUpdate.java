@@ -6,6 +6,7 @@ import static io.kopra.mail.Values.parseValue;
 
 import com.google.protobuf.Empty;
 import io.kopra.api.Transaction;
+import io.kopra.mail.proto.Account;
 import io.kopra.mail.proto.AccountRow;
 import io.kopra.mail.proto.Change;
 import io.kopra.mail.proto.ChangePageRow;
@@ -26,7 +27,6 @@ final class AccountUpdate {
 
     private final Transaction transaction;
     private final AccountRow.Builder account;
-    private boolean hasAppendedReset;
 
     AccountUpdate(Transaction transaction) {
         this.transaction = transaction;
@@ -36,11 +36,19 @@ final class AccountUpdate {
         }
     }
 
-    /** Logs the reset that a restore, deletion or rollback of the group requires, unless an earlier action has. */
+    /**
+     * Returns whether the change log of {@code account} precedes {@code resetToken}. An absent account has no log, and writing
+     * its row would recreate a deleted group, so its first action logs the reset.
+     */
+    static boolean needsReset(Account account, long resetToken) {
+        return account.getChangeCount() > 0 && account.getResetToken() != resetToken;
+    }
+
+    /** Logs the reset that a restore or rollback of the group requires, unless an earlier action has. */
     static Empty logPendingReset(Transaction transaction, Empty argument) {
-        AccountUpdate update = new AccountUpdate(transaction);
-        if (update.hasAppendedReset) {
-            update.writeAccount();
+        Account account = parseValue(Account.parser(), transaction.getValue(ACCOUNT_KEY));
+        if (needsReset(account, transaction.getResetToken())) {
+            new AccountUpdate(transaction).writeAccount();
         }
         return argument;
     }
@@ -112,7 +120,6 @@ final class AccountUpdate {
                 .setLastUid(skippedCount + 1)
                 .setChangeCount(skippedCount);
         appendChange(Change.newBuilder().setKind(Change.Kind.RESET));
-        hasAppendedReset = true;
     }
 
     private void writePage() {

@@ -27,7 +27,7 @@ record ChangeLog(long afterSequence, ChangePage page, Account account) {
     static void requireValidToken(ReadTransaction transaction, SyncToken token) {
         ChangePage page = parseValue(ChangePage.parser(), transaction.getValue(createPageKey(token.getSequence())));
         Account account = parseValue(Account.parser(), transaction.getValue(AccountKeys.ACCOUNT_KEY));
-        if (account.getResetToken() != transaction.getResetToken()
+        if (AccountUpdate.needsReset(account, transaction.getResetToken())
                 || !new ChangeLog(token.getSequence(), page, account).followsTag(token.getTag())) {
             throw new ProcedureRefusedException(
                     "STALE_SYNC_TOKEN",

@@ -171,7 +171,7 @@ public final class MailClient {
             String userId, BiFunction<Account, List<QueryResult>, T> parseResults, Query... queries) {
         return executeQueries(userId, queries).thenCompose(response -> {
             Account account = parseValue(Account.parser(), extractValue(response.getResults(0)));
-            if (account.getResetToken() == response.getResetToken()) {
+            if (!AccountUpdate.needsReset(account, response.getResetToken())) {
                 return CompletableFuture.completedFuture(new ReadResult<>(
                         response.getPosition(), parseResults.apply(account, response.getResultsList())));
             }

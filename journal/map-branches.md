@@ -18,7 +18,8 @@ Each frame names its sender's branch, and a node handles only handshakes unless 
 | Any other pair | A **conflict**. Each node keeps its map and its data, and `status` names the other side |
 
 A branch is **active** at a node that its controller has probed within 16 lease durations. That takes a majority of the system shard, so it says which branch is the present one without a clock.
-An inactive node joins an active branch if its own has moved none of its shards, or if an operator has given the node up there. The rest need `kopra node select-map`.
+An inactive node joins an active branch if its own has moved none of its shards, or if an operator has given the node up there. The latter holds for an active node too,
+or a majority that was only cut off during its recovery would go on serving. The rest need `kopra node select-map`.
 
 A node that changes branches asks for a new [generation](shard-generations.md). It also forgets the member ids that only its old branch has assigned, since the other may give them to different nodes.
 
@@ -37,3 +38,10 @@ The running branch had given its member id to another node, which its peers then
 **Not covered.** Both sides of a conflict can have a majority of one shard, if replaced nodes run with their old disks. Each side then accepts commits, and no rule can keep both histories.
 
 **Tests.** `MapConflictScenarioTest`, and `MapConflictsTest`, which checks that the choice is symmetric and that gossip converges.
+
+| Faulty variant | Failing cases |
+|---|---|
+| A node always leaves its branch for an active one | 5 |
+| A node leaves its branch for an inactive one | 1 |
+| Handshakes under a conflicting member id count | 1 |
+| A running node believes another branch's report of a loss on its disk | 0: no scenario covers this rule |

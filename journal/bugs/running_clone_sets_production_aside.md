@@ -24,5 +24,7 @@ except on the live lane. If two running nodes have each seen past the other's di
 **Other places.** The second layer also covers the report's higher shard map. A running node adopts a map from a frame only in `RunningNode.receiveFrame`, after that check.
 
 **Not covered.** A starting node believes the process at its peer's address, whichever cluster copy that belongs to.
+No rule can prevent that. A copy with the peer's disk, key and address sends exactly what the peer would send after a reboot, and a rebooted peer must be believed.
+The node's data is set aside. It is deleted only if an operator of the copy has also removed that node.
 
 **Tests.** `PeerNetworkTest.refusesACopyOfAPeerWhetherOrNotTheOriginalRuns` and `UnadmittedSenderScenarioTest`.

@@ -77,8 +77,8 @@ final class MapPlanner {
         return editor.buildMap();
     }
 
-    private boolean hasSilentMajority(Shard shard) {
-        return ShardRecords.streamReconfigurationAcceptorIds(shard)
+    /** A recovering shard has no majority to wait for, and gets one only by admissions, which need a confirmed map. */
+private boolean hasSilentMajority(Shard shard) { return !shard.getIsRecovering() && ShardRecords.streamReconfigurationAcceptorIds(shard)
                         .filter(id -> !observations.isLive(id))
                         .count()
                 >= ShardRecords.getMajority(shard);

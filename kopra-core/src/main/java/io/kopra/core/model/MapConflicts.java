@@ -38,13 +38,18 @@ public final class MapConflicts {
     }
 
     /**
-     * Like {@link #selectMap}, for a {@code node} that hears from no controller, while the sender of {@code received} does. It
+     * Like {@link #selectMap}, if {@code received} is active, and {@code own} is inactive or evicted by it. {@code node}
      * leaves a conflicting branch if an operator has given its data up, or if that branch has moved none of its shards.
      */
     public static ShardMap selectActiveMap(ShardMap own, ShardMap received, NodeRecord node) {
         return haveConflict(own, received) && canLeaveBranch(own, received, node)
                 ? ProvisionalMaps.supersedeMap(received, own)
                 : selectMap(own, received);
+    }
+
+    /** Returns whether an operator has given up the member in the sender's branch, and not the sender in the member's. */
+    public static boolean isEvictedBy(ShardMap own, ShardMap received, int memberId, int senderId) {
+        return ShardRecords.isEvicted(received, memberId) && !ShardRecords.isEvicted(own, senderId);
     }
 
     private static @Nullable ShardMap findWinner(ShardMap first, ShardMap second) {

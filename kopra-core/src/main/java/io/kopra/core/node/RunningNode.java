@@ -311,7 +311,7 @@ final class RunningNode implements Membership.Host {
         }
         ShardMap received = AttachedMaps.findUnknownMap(frame, getShardMap());
         if (received != null && rollbackGuard.admitShardMap(frame)) {
-            ShardMap selected = frame.getIsMapActive() && !topology.isMapActive(runtime.getNowNanos())
+            ShardMap selected = frame.getIsMapActive() && (!topology.isMapActive(runtime.getNowNanos()) || MapConflicts.isEvictedBy(getShardMap(), received, topology.getMemberId(), frame.getSenderMemberId()))
                     ? MapConflicts.selectActiveMap(getShardMap(), received, nodeRecord)
                     : MapConflicts.selectMap(getShardMap(), received);
             if (selected.getVersion() > getShardMap().getVersion()) {

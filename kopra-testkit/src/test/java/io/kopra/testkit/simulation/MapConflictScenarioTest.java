@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.testkit.simulation.cluster.LinkRule;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -57,15 +58,15 @@ class MapConflictScenarioTest {
 
     /** The lost branch gives up the system node of site a, or changes only generations. The cluster then replaces a node. */
     @ParameterizedTest
-    @CsvSource({"0, true", "86400000, true", "86400000, false"})
-    void minorityOnALostBranchJoinsTheActiveOne(long clockErrorMillis, boolean isLostBranchForced) {
+    @CsvSource({"0, true, false", "86400000, true, false", "86400000, true, true", "86400000, false, false"})
+    void minorityOnALostBranchJoinsTheActiveOne(long clockErrorMillis, boolean isLostBranchForced, boolean keepsRunning) {
         List<Runnable> majorityRestarts = killMachines(otherMachines.subList(0, 2));
         rebootSystemMachines(clockErrorMillis);
         if (isLostBranchForced) {
             majorityRestarts.add(systemMachines.get(A).killProcess());
             forceStartAfterReboot(systemMachines.get(C));
         }
-        Runnable restartMinority = otherMachines.get(C).killProcess();
+        Runnable restartMinority = keepsRunning ? script.addRule(LinkRule.isolateMachines(List.of(otherMachines.get(C)))) : otherMachines.get(C).killProcess();
         restoreSystemMachines();
         majorityRestarts.forEach(Runnable::run);
         script.runFor(10 * LEASE_NANOS);
@@ -134,7 +135,7 @@ class MapConflictScenarioTest {
         restoreSystemMachines();
         restarts.forEach(Runnable::run);
         script.runFor(10 * LEASE_NANOS);
-        Machine activeNode = addNode(B);
+        Machine activeNode = addNode(B); drainNode(otherMachines.get(B));
         assertThat(activeNode.getData().getMemberId())
                 .isEqualTo(lostNode.getData().getMemberId());
 
@@ -160,14 +161,10 @@ class MapConflictScenarioTest {
                         getIndex(systemMachines.get(C)),
                         MembershipChange.newBuilder().setAdd(added.createMember())))
                 .isNull();
-        script.runFor(10 * LEASE_NANOS);
-        assertThat(script.changeMembership(
-                        getIndex(systemMachines.get(C)),
-                        MembershipChange.newBuilder()
-                                .setDrain(systemMachines.get(site).getName())))
-                .isNull();
-        script.runFor(30 * LEASE_NANOS);
-        return added;
+        script.runFor(10 * LEASE_NANOS); drainNode(systemMachines.get(site)); return added; }
+
+private void drainNode(Machine machine) { assertThat(script.changeMembership(getIndex(systemMachines.get(C)), MembershipChange.newBuilder().setDrain(machine.getName()))).isNull();
+script.runFor(30 * LEASE_NANOS);
     }
 
     private boolean isOnOtherMachines(String groupId) {

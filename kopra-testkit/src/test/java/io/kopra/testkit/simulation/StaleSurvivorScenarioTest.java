@@ -78,6 +78,22 @@ class StaleSurvivorScenarioTest {
         assertThat(script.readCount(GROUP_ID, B)).isEqualTo(2);
     }
 
+    @Test
+    void majorityThatWasDeclaredLostStopsServingWhenItHearsOfTheRecovery() {
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        Runnable heal = script.isolateSites(A);
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setDeclareRollback(true))).isNull();
+        Stream.of(B, C).forEach(site -> script.getMachine(site).getData().allowLossReport());
+        assertThat(script.changeMembership(A, recovery)).isNull();
+
+        heal.run();
+        script.runFor(20 * LEASE_NANOS);
+
+        assertThat(Stream.of(B, C).map(site -> getStatus(site).getMemberId())).allMatch(memberId -> memberId > 3);
+    }
+
     /** The first change only lets the starting node go on without the lost members. */
     private void recoverAt(int machineIndex) {
         script.runFor(5 * LEASE_NANOS);

@@ -68,7 +68,7 @@ class DataDirectoryTest {
         assertThat(path.resolve("set-aside-2/REASON")).hasContent("second reason");
     }
 
-    /** A removed node sets its data aside if positions have jumped since its last map. */
+    /** A removed node sets its data aside if its shards have a new generation since its last map. */
     @Test
     void removalThatSetsDataAsideKeepsTheEarlierData() throws IOException {
         try (DataDirectory directory = DataDirectory.open(path)) {

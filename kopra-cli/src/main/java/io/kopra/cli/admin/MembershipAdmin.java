@@ -42,7 +42,7 @@ public final class MembershipAdmin {
             return hasData(member) && getStatus(member).getState() == NodeState.RUNNING;
         }
 
-        /** Returns whether the member runs, and waits for no position jump. */
+        /** Returns whether the member runs, and waits for no shard generation. */
         public boolean isServing(Member member) {
             return isRunning(member) && getStatus(member).getWaitingReason().isEmpty();
         }

@@ -110,11 +110,14 @@ class ClusterStatusTest {
     }
 
     @Test
-    void countsNoVoteOfARunningNodeThatWaitsForAJump() {
-        ClusterStatus status = summarizeCluster(SHARD_MAP, Set.of("b2"), node -> node.setWaitingReason("a jump"));
+    void countsNoVoteOfARunningNodeThatWaitsForAGeneration() {
+        ClusterStatus status =
+                summarizeCluster(SHARD_MAP, Set.of("b2"), node -> node.setWaitingReason("a new shard generation"));
 
         assertThat(status.unavailableShardCount()).isEqualTo(2);
-        assertThat(status.nodes()).flatMap(NodeSummary::problems).contains("serves no group yet: a jump");
+        assertThat(status.nodes())
+                .flatMap(NodeSummary::problems)
+                .contains("serves no group yet: a new shard generation");
     }
 
     @Test

@@ -24,7 +24,9 @@ class ForceStartTest {
     void returnsOnlyWhenEveryNodeServes() throws InterruptedException {
         View servingView = createView(NodeState.RUNNING, "");
         Iterator<View> views = List.of(
-                        createView(NodeState.STARTING, "a peer"), createView(NodeState.RUNNING, "a jump"), servingView)
+                        createView(NodeState.STARTING, "a peer"),
+                        createView(NodeState.RUNNING, "a new shard generation"),
+                        servingView)
                 .iterator();
         List<Member> forcedMembers = new ArrayList<>();
 
@@ -37,9 +39,14 @@ class ForceStartTest {
     @Test
     void timeoutGivesTheReasonAndSaysThatTheStartStaysInEffect() {
         assertThatThrownBy(() -> MembershipAdmin.forceStart(
-                        MEMBERS, _ -> {}, () -> createView(NodeState.RUNNING, "It waits for a jump"), Duration.ZERO))
+                        MEMBERS,
+                        _ -> {},
+                        () -> createView(NodeState.RUNNING, "It waits for a new shard generation"),
+                        Duration.ZERO))
                 .hasMessageContainingAll(
-                        "Node c3 does not serve yet. It waits for a jump", "not undone", "[c1, c2, c3]");
+                        "Node c3 does not serve yet. It waits for a new shard generation",
+                        "not undone",
+                        "[c1, c2, c3]");
     }
 
     @Test

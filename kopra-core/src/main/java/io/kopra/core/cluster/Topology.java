@@ -23,7 +23,7 @@ public final class Topology {
 
     private final List<String> procedureNames;
     private final Map<Integer, Member> membersById = new HashMap<>();
-    private final PendingJumps pendingJumps = new PendingJumps();
+    private final GenerationGate generationGate = new GenerationGate();
     private Map<Integer, Peer> peersById = new LinkedHashMap<>();
     private List<String> quarantinedProcedureNames = List.of();
     private ShardMap shardMap;
@@ -143,13 +143,13 @@ public final class Topology {
         this.isDiskVerified = isDiskVerified;
     }
 
-    public PendingJumps getPendingJumps() {
-        return pendingJumps;
+    public GenerationGate getGenerationGate() {
+        return generationGate;
     }
 
-    /** Returns whether this node attests that a majority which includes it has lost no commit since the last jump. */
+    /** Returns whether this node attests that a majority which includes it has lost no commit in its generation. */
     public boolean isHistoryVerified() {
-        return isDiskVerified && !pendingJumps.isJumpRequired();
+        return isDiskVerified && !generationGate.isGenerationRequired();
     }
 
     /** Ends this node's votes in {@code shard}, until the shard's next epoch. */

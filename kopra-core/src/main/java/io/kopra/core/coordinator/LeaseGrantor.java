@@ -149,7 +149,7 @@ public final class LeaseGrantor {
         // A holder that can send but not receive would otherwise hold up commits with grants that it cannot use.
         if (request.getAcknowledgedReplyId() >= holder.lastGrantingReplyId
                 && !request.getDeclinesGrant()
-                && !topology.getPendingJumps().isJumpRequired()
+                && !topology.getGenerationGate().isGenerationRequired()
                 && peerRecords.hasFencedEarlierIncarnations(peer.getMemberId(), reply.getHolderIncarnation())) {
             long grantNanos = runtime.intervals().getGrantNanos();
             holder.lastGrantingReplyId = lastReplyId;

@@ -126,7 +126,7 @@ public final class LeaseHolder {
      * That requires this site to be a reader in {@code placement}, or its successor with grants as a reader's substitute.
      */
     public boolean coversRequest(VoterSet voters, Placement placement, ClockEvidence evidence) {
-        if (!isReaderOrSuccessor(placement) || topology.getPendingJumps().isJumpRequired()) {
+        if (!isReaderOrSuccessor(placement) || topology.getGenerationGate().isGenerationRequired()) {
             return false;
         }
         int grantCount = 0;

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * as the controller for a while; that is safe, because each change is a transaction on the map that it was planned from.
  */
 final class Controller {
-    /** Each jump adds up to 8 s to a version that is ahead of the time. A larger lead than this shows a wrong clock. */
+    /** Each provisional map adds up to 8 s to a version that is ahead of the time. A larger lead than this shows a wrong clock. */
     private static final long MAX_VERSION_LEAD_MILLIS = OperatorChanges.FORCED_VERSION_STEP + (1 << 18);
 
     private final NodeRuntime runtime;
@@ -36,7 +36,7 @@ final class Controller {
     private final FailureDetector detector;
     private final MapStore store;
     private final MemberMonitor monitor;
-    private final JumpRequests jumpRequests;
+    private final GenerationRequests generationRequests;
     private final BackupChanges backupChanges = new BackupChanges();
 
     /** A change has failed, and may yet have committed a map that no node has adopted. */
@@ -65,7 +65,7 @@ final class Controller {
         this.detector = detector;
         this.store = store;
         restartReadNanos = localVoter.incarnation() > 1 ? 0 : Long.MAX_VALUE;
-        jumpRequests = new JumpRequests(runtime);
+        generationRequests = new GenerationRequests(runtime);
         monitor = new MemberMonitor(runtime, topology, sender);
     }
 
@@ -120,15 +120,15 @@ final class Controller {
     }
 
     private ShardMap planMap(ShardMap shardMap) {
-        ShardMap jumped = jumpRequests.planMap(shardMap);
-        if (jumped.getVersion() > shardMap.getVersion()) {
-            boolean mayHaveLostMaps = ShardRecords.getSystemShard(jumped).getGeneration()
+        ShardMap renewed = generationRequests.planMap(shardMap);
+        if (renewed.getVersion() > shardMap.getVersion()) {
+            boolean mayHaveLostMaps = ShardRecords.getSystemShard(renewed).getGeneration()
                     != ShardRecords.getSystemShard(shardMap).getGeneration();
             // A node that only a lost branch has added may keep a forced map, whose version has the same margin.
             return mayHaveLostMaps
                     ? ProvisionalMaps.markProvisional(
-                            shardMap, jumped, getWallMillis() + OperatorChanges.FORCED_VERSION_STEP)
-                    : jumped;
+                            shardMap, renewed, getWallMillis() + OperatorChanges.FORCED_VERSION_STEP)
+                    : renewed;
         }
         Observations observations = monitor.collectObservations();
         ShardMap planned = MapPlanner.planMap(shardMap, observations);
@@ -230,11 +230,11 @@ final class Controller {
         needsPlan = true;
     }
 
-    void handleJumpRequest(JumpRequest request) {
+    void handleGenerationRequest(JumpRequest request) {
         if (request.getSkippedMemberIdsCount() > 0) {
             monitor.handleForcedStart(request.getMemberId(), request.getSkippedMemberIdsList());
         } else {
-            jumpRequests.addRequest(request);
+            generationRequests.addRequest(request);
         }
         needsPlan = true;
     }

@@ -78,10 +78,12 @@ final class MapPlanner {
     }
 
     /** A recovering shard has no majority to wait for, and gets one only by admissions, which need a confirmed map. */
-private boolean hasSilentMajority(Shard shard) { return !shard.getIsRecovering() && ShardRecords.streamReconfigurationAcceptorIds(shard)
-                        .filter(id -> !observations.isLive(id))
-                        .count()
-                >= ShardRecords.getMajority(shard);
+    private boolean hasSilentMajority(Shard shard) {
+        return !shard.getIsRecovering()
+                && ShardRecords.streamReconfigurationAcceptorIds(shard)
+                                .filter(id -> !observations.isLive(id))
+                                .count()
+                        >= ShardRecords.getMajority(shard);
     }
 
     /**

@@ -264,8 +264,8 @@ public final class Membership {
         controller.handleAdmissionRequest(request);
     }
 
-    public void handleJumpRequest(JumpRequest request) {
-        controller.handleJumpRequest(request);
+    public void handleGenerationRequest(JumpRequest request) {
+        controller.handleGenerationRequest(request);
     }
 
     /** A starting node uses no relay, so its link to the controller may be down. */

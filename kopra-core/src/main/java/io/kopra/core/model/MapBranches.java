@@ -49,7 +49,7 @@ public final class MapBranches {
                 .setIsRestoring(shardMap.getBackup().getIsRestoring());
         shardMap.getMembersList()
                 .forEach(member ->
-                        layout.addMembers(member.toBuilder().clearEpochToken().clearJumpToken()));
+                        layout.addMembers(member.toBuilder().clearEpochToken().clearGenerationToken()));
         shardMap.getShardsList()
                 .forEach(shard -> layout.addShardsBuilder()
                         .addAllMemberIds(shard.getMemberIdsList())

@@ -7,7 +7,7 @@ import java.util.function.LongUnaryOperator;
 /**
  * Orders the shard maps of two branches (journal/bugs/restored_system_shard_forks_map.md). If the system shard may have been
  * rolled back, a member that is down may have a later map. The maps committed meanwhile are provisional: they contain only
- * jumps and epochs, which their members request again, so any later confirmed map may replace them.
+ * generations and epochs, which their members request again, so any later confirmed map may replace them.
  */
 public final class ProvisionalMaps {
     /** Exceeds the number of versions that a branch commits one by one while another is unknown to it. */

@@ -70,9 +70,9 @@ final class Inspector {
                 .setIsRestoring(topology.getShardMap().getBackup().getIsRestoring())
                 .addAllHottestGroups(roles.router.getLoadSampler().listHottestGroups());
         roles.deadLetters.fillStatus(status);
-        if (topology.getPendingJumps().isJumpRequired()) {
+        if (topology.getGenerationGate().isGenerationRequired()) {
             status.setWaitingReason(
-                    "It waits for a position jump, which needs a majority of the system shard. After"
+                    "It waits for a new shard generation, which needs a majority of the system shard. After"
                             + " `kopra node force-start`, each of its shards also needs a running majority without the skipped peers."
                             + " If another forced node needs one of them, start that peer. Naming it in `kopra node recover` can lose commits");
         }

@@ -16,7 +16,7 @@ import io.kopra.core.environment.Network;
 import io.kopra.core.membership.Membership;
 import io.kopra.core.membership.copy.HeaderCheckpoints;
 import io.kopra.core.membership.copy.Resync;
-import io.kopra.core.membership.startup.JumpRequester;
+import io.kopra.core.membership.startup.GenerationRequester;
 import io.kopra.core.membership.startup.RollbackGuard;
 import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.membership.startup.StartupCheck;
@@ -61,7 +61,7 @@ final class RunningNode implements Membership.Host {
     private final Roles roles;
     private final RollbackGuard rollbackGuard;
     private final Membership membership;
-    private final JumpRequester jumpRequester;
+    private final GenerationRequester generationRequester;
     private final HeaderCheckpoints listingCheckpoints;
     private final NodeRecord nodeRecord;
     private final long runId;
@@ -144,11 +144,12 @@ final class RunningNode implements Membership.Host {
                 check.getAbandonedIds(),
                 membership::handleRestart,
                 membership::getFallbackState);
-        jumpRequester =
-                new JumpRequester(topology, messenger, peerRecords, runId, check, membership::handleJumpRequest);
-        topology.getPendingJumps()
-                .setJumpRequired(
-                        check.requiresJump() || nodeRecord.getNeedsGeneration() || nodeRecord.getNeedsResetToken());
+        generationRequester = new GenerationRequester(
+                topology, messenger, peerRecords, runId, check, membership::handleGenerationRequest);
+        topology.getGenerationGate()
+                .setGenerationRequired(check.requiresGeneration()
+                        || nodeRecord.getNeedsGeneration()
+                        || nodeRecord.getNeedsResetToken());
 
         check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::runTick);
@@ -163,7 +164,7 @@ final class RunningNode implements Membership.Host {
             resync = membership.startResync(
                     nodeRecord, check.getConfirmedReports().values(), check::isExempt);
             runtime.timers().scheduleAfter(0, this::runTick);
-        } else if (check.requiresJump()) {
+        } else if (check.requiresGeneration()) {
             runtime.environment().syncWatermark().eraseWatermark();
             membership.startVoting();
             startWatermarkOnceListed(0);
@@ -198,7 +199,7 @@ final class RunningNode implements Membership.Host {
             // A resynced replica's tail cannot be evicted before its check.
             roles.overdueCheck.runDueChecks();
         }
-        jumpRequester.advanceRequest();
+        generationRequester.advanceRequest();
         membership.runTick();
         peerRecords.saveChanges();
     }
@@ -243,7 +244,7 @@ final class RunningNode implements Membership.Host {
 
     /**
      * A restart loses the change lists of copied groups until they are stored, and must then repeat the resync. It also
-     * loses the need for a jump, which only a start without a watermark finds again.
+     * loses the need for a new shard generation, which only a start without a watermark finds again.
      */
     private void startWatermarkOnceListed(long listedSequence) {
         if (roles.changeLog.isSettledThrough(listedSequence) && topology.isHistoryVerified()) {
@@ -311,7 +312,10 @@ final class RunningNode implements Membership.Host {
         }
         ShardMap received = AttachedMaps.findUnknownMap(frame, getShardMap());
         if (received != null && rollbackGuard.admitShardMap(frame)) {
-            ShardMap selected = frame.getIsMapActive() && (!topology.isMapActive(runtime.getNowNanos()) || MapConflicts.isEvictedBy(getShardMap(), received, topology.getMemberId(), frame.getSenderMemberId()))
+            ShardMap selected = frame.getIsMapActive()
+                            && (!topology.isMapActive(runtime.getNowNanos())
+                                    || MapConflicts.isEvictedBy(
+                                            getShardMap(), received, topology.getMemberId(), frame.getSenderMemberId()))
                     ? MapConflicts.selectActiveMap(getShardMap(), received, nodeRecord)
                     : MapConflicts.selectMap(getShardMap(), received);
             if (selected.getVersion() > getShardMap().getVersion()) {
@@ -389,7 +393,8 @@ final class RunningNode implements Membership.Host {
     }
 
     private void receiveGroupMessage(MessageSender sender, ReplicaMessage message) {
-        if (topology.getPendingJumps().blocksGroup(message.groupId()) && sender.memberId() != topology.getMemberId()) {
+        if (topology.getGenerationGate().blocksGroup(message.groupId())
+                && sender.memberId() != topology.getMemberId()) {
             return;
         }
         Replica cached = replicas.findReplica(message.groupId());
@@ -421,8 +426,8 @@ final class RunningNode implements Membership.Host {
             roles.forwarder.handleResponse(message.getForwardedResponse());
         } else if (message.hasMembership()) {
             membership.handleMessage(sender, message.getMembership());
-        } else if (message.hasJumpRequest()) {
-            jumpRequester.handleRequest(sender.getMemberId(), message.getJumpRequest());
+        } else if (message.hasGenerationRequest()) {
+            generationRequester.handleRequest(sender.getMemberId(), message.getGenerationRequest());
         } else if (message.hasFindingTransfer()) {
             roles.scrubber.handleFindingTransfer(sender.getMemberId(), message.getFindingTransfer());
         } else if (peer != null) {
@@ -447,7 +452,7 @@ final class RunningNode implements Membership.Host {
                         FORWARDED_RESPONSE,
                         HANDSHAKE,
                         MEMBERSHIP,
-                        JUMP_REQUEST,
+                        GENERATION_REQUEST,
                         FINDING_TRANSFER,
                         KIND_NOT_SET -> {}
             }
@@ -466,14 +471,14 @@ final class RunningNode implements Membership.Host {
         messenger.flushFrames(Long.MAX_VALUE);
         ShardMap previous = getShardMap();
         List<Peer> previousPeers = List.copyOf(topology.getPeers());
-        jumpRequester.checkNextMap(shardMap);
+        generationRequester.checkNextMap(shardMap);
         topology.adoptShardMap(shardMap, runtime.getNowNanos());
         batches.saveShardMap(shardMap);
         discardPeerState(ShardRecords.listUnrelatedMemberIds(previous, shardMap, nodeRecord));
         roles.grantor.handleNewMap(previous);
         clocks.removeFormerMembers();
         membership.handleNewMap(previousPeers);
-        jumpRequester.advanceRequest();
+        generationRequester.advanceRequest();
     }
 
     /** The records are saved in the batch of the map that invalidates them. */

@@ -267,7 +267,7 @@ public final class CurrentReads {
         }
         if (voters == null
                 || !replica.hasRows()
-                || localVoter.topology().getPendingJumps().blocksGroup(replica.getGroupId())) {
+                || localVoter.topology().getGenerationGate().blocksGroup(replica.getGroupId())) {
             return actions.add(waiter.call::routeAgain);
         }
         if (waiter.queryId != 0) {

@@ -104,7 +104,7 @@ public final class ReadService {
                             replica, voters, call.getOrigin().declinedSites()));
         } else if (consistency == Consistency.SNAPSHOT) {
             forwarder.forwardToFullSite(call, voters, replica.getPlacement());
-        } else if (!call.tryAwaitJump()) {
+        } else if (!call.tryAwaitGeneration()) {
             serveCurrentRead(replica, voters, call);
         }
     }

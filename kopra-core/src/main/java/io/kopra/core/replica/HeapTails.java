@@ -34,7 +34,7 @@ public final class HeapTails {
 
     /**
      * Returns whether no write may be proposed. Small ones have twice the limit, so that large ones do not stop them. Large ones share their
-     * limit with the tails of other leaders, which leave them a quarter of it. The system group is exempt: while a position jump
+     * limit with the tails of other leaders, which leave them a quarter of it. The system group is exempt: while a new shard generation
      * is pending, no other tail can commit before the shard map does.
      */
     public boolean isFull(Replica replica, boolean isLargeWrite) {

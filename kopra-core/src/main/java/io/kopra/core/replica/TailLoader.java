@@ -24,7 +24,7 @@ final class TailLoader {
 
     /** Completes a replica that is not cached yet. {@code onLoaded} must cache it. */
     void loadTail(Replica replica, Runnable onLoaded) {
-        // While a position jump is pending, no tail on the heap can commit before the shard map does.
+        // While a new shard generation is pending, no tail on the heap can commit before the shard map does.
         if (ShardRecords.isSystemGroup(replica.getGroupId())) {
             readTail(replica, onLoaded);
             return;

@@ -59,7 +59,7 @@ public final class CallTable {
 
     /**
      * {@code pending} is already counted. The system group has a reserve beyond the limit, because the calls that fill the table may
-     * wait for a position jump, which a write of that group commits. The reserve is bounded, since admins can read that group.
+     * wait for a new shard generation, which a write of that group commits. The reserve is bounded, since admins can read that group.
      */
     private boolean exceedsLimits(PendingCall pending) {
         long maxBytes = runtime.settings().capacity().maxBufferedBytes();
@@ -80,15 +80,15 @@ public final class CallTable {
         return runtime.getNowNanos();
     }
 
-    /** Only its replica shows whether a read of a minimum position must wait for a jump. */
+    /** Only its replica shows whether a read of a minimum position must wait for a new shard generation. */
     void routeCall(PendingCall call) {
-        if (call.getRequest().getRead().getConsistency() == Consistency.AT_LEAST || !tryAwaitJump(call)) {
+        if (call.getRequest().getRead().getConsistency() == Consistency.AT_LEAST || !tryAwaitGeneration(call)) {
             router.accept(call);
         }
     }
 
-    boolean tryAwaitJump(PendingCall call) {
-        if (!awaitsJump(call)) {
+    boolean tryAwaitGeneration(PendingCall call) {
+        if (!awaitsGeneration(call)) {
             return false;
         }
         if (blockedCalls.isEmpty()) {
@@ -98,8 +98,8 @@ public final class CallTable {
         return true;
     }
 
-    private boolean awaitsJump(PendingCall call) {
-        return topology.getPendingJumps().blocksGroup(call.getRequest().getGroupId())
+    private boolean awaitsGeneration(PendingCall call) {
+        return topology.getGenerationGate().blocksGroup(call.getRequest().getGroupId())
                 && topology.findVotersIfVoting(call.getShard()) != null
                 && needsMajority(call);
     }
@@ -129,8 +129,8 @@ public final class CallTable {
                 call.sendError(
                         ErrorCode.UNAVAILABLE,
                         "The request timed out at node " + runtime.settings().nodeName()
-                                + (awaitsJump(call)
-                                        ? ", which waits for a position jump. That needs a majority of the system shard"
+                                + (awaitsGeneration(call)
+                                        ? ", which waits for a new shard generation. That needs a majority of the system shard"
                                         : ""));
             }
         }

@@ -177,9 +177,9 @@ public final class PendingCall extends IndexedSet.Element {
         }
     }
 
-    /** Returns whether the call's shard waits for a position jump. The call is then routed again later. */
-    public boolean tryAwaitJump() {
-        return table.tryAwaitJump(this);
+    /** Returns whether the call's shard waits for a new shard generation. The call is then routed again later. */
+    public boolean tryAwaitGeneration() {
+        return table.tryAwaitGeneration(this);
     }
 
     public static Response createErrorResponse(ErrorCode code, String message) {

@@ -339,12 +339,15 @@ class MapPlannerTest {
 
     @Test
     void provisionalMapOfARecoveryIsConfirmedWithoutItsJoiningMembers() {
-        ShardMap.Builder recovering = createMap(3, 1, 1).toBuilder().setVersion(9).setProvisionalBaseVersion(1);
-        Shard.Builder shard = recovering.getShardsBuilder(0).setIsRecovering(true).setJoiningSites(0b110);
+        ShardMap.Builder recovering =
+                createMap(3, 1, 1).toBuilder().setVersion(9).setProvisionalBaseVersion(1);
+        Shard.Builder shard =
+                recovering.getShardsBuilder(0).setIsRecovering(true).setJoiningSites(0b110);
         shard.addJoinsBuilder().setSite(1);
         shard.addJoinsBuilder().setSite(2);
 
-        assertThat(MapPlanner.planMap(recovering.build(), Observations.NONE).getProvisionalBaseVersion()).isZero();
+        assertThat(MapPlanner.planMap(recovering.build(), Observations.NONE).getProvisionalBaseVersion())
+                .isZero();
     }
 
     @Test

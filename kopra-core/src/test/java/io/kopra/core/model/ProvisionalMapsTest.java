@@ -10,19 +10,20 @@ import org.junit.jupiter.api.Test;
 class ProvisionalMapsTest {
     private static final long WALL_MILLIS = 1_800_000_000_000L;
     private static final ShardMap BASE_MAP = createMap(5, 1);
-    private static final ShardMap JUMPED_MAP = ProvisionalMaps.markProvisional(BASE_MAP, createMap(6, 1), WALL_MILLIS);
+    private static final ShardMap PROVISIONAL_MAP =
+            ProvisionalMaps.markProvisional(BASE_MAP, createMap(6, 1), WALL_MILLIS);
 
     @Test
     void provisionalMapReplacesItsAncestors() {
-        assertThat(JUMPED_MAP.getShards(0).getEpoch()).isEqualTo(WALL_MILLIS);
-        assertThat(MapConflicts.selectMap(BASE_MAP, JUMPED_MAP)).isEqualTo(JUMPED_MAP);
-        assertThat(MapConflicts.selectMap(createMap(4, 2), JUMPED_MAP)).isEqualTo(JUMPED_MAP);
+        assertThat(PROVISIONAL_MAP.getShards(0).getEpoch()).isEqualTo(WALL_MILLIS);
+        assertThat(MapConflicts.selectMap(BASE_MAP, PROVISIONAL_MAP)).isEqualTo(PROVISIONAL_MAP);
+        assertThat(MapConflicts.selectMap(createMap(4, 2), PROVISIONAL_MAP)).isEqualTo(PROVISIONAL_MAP);
     }
 
     @Test
     void latestConfirmedMapWinsInAnyOrder() {
-        ShardMap earlier = MapConflicts.selectMap(createMap(4095, 2), JUMPED_MAP);
-        ShardMap later = MapConflicts.selectMap(JUMPED_MAP, createMap(4096, 3));
+        ShardMap earlier = MapConflicts.selectMap(createMap(4095, 2), PROVISIONAL_MAP);
+        ShardMap later = MapConflicts.selectMap(PROVISIONAL_MAP, createMap(4096, 3));
 
         ShardMap selected = MapConflicts.selectMap(earlier, later);
 
@@ -36,18 +37,18 @@ class ProvisionalMapsTest {
     }
 
     @Test
-    void secondJumpDoesNotReplaceALaterConfirmedMap() {
-        ShardMap jumpedAgain = ProvisionalMaps.markProvisional(
-                JUMPED_MAP, createMap(JUMPED_MAP.getVersion() + 1, 1), WALL_MILLIS + 60_000);
+    void secondGenerationDoesNotReplaceALaterConfirmedMap() {
+        ShardMap secondMap = ProvisionalMaps.markProvisional(
+                PROVISIONAL_MAP, createMap(PROVISIONAL_MAP.getVersion() + 1, 1), WALL_MILLIS + 60_000);
 
-        ShardMap selected = MapConflicts.selectMap(createMap(7, 2), jumpedAgain);
+        ShardMap selected = MapConflicts.selectMap(createMap(7, 2), secondMap);
 
         assertThat(selected.getShards(0).getMemberIdsList()).containsExactly(2);
     }
 
     @Test
     void confirmedMapReplacesALostBranchOnlyIfThatHasTheSameVoters() {
-        ShardMap confirmed = ProvisionalMaps.markConfirmed(JUMPED_MAP);
+        ShardMap confirmed = ProvisionalMaps.markConfirmed(PROVISIONAL_MAP);
 
         assertThat(MapConflicts.selectMap(createMap(7, 1), confirmed)).isEqualTo(confirmed);
         assertThat(MapConflicts.haveConflict(createMap(7, 2), confirmed)).isTrue();
@@ -55,11 +56,11 @@ class ProvisionalMapsTest {
 
     @Test
     void branchesDifferIfTheClockIsBehindTheVersion() {
-        long firstVersion = ProvisionalMaps.computeUnusedVersion(JUMPED_MAP, 1000);
+        long firstVersion = ProvisionalMaps.computeUnusedVersion(PROVISIONAL_MAP, 1000);
 
         assertThat(firstVersion)
-                .isGreaterThan(JUMPED_MAP.getVersion())
-                .isNotEqualTo(ProvisionalMaps.computeUnusedVersion(JUMPED_MAP, 2000));
+                .isGreaterThan(PROVISIONAL_MAP.getVersion())
+                .isNotEqualTo(ProvisionalMaps.computeUnusedVersion(PROVISIONAL_MAP, 2000));
     }
 
     @Test

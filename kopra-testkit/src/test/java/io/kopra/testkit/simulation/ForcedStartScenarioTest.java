@@ -69,7 +69,7 @@ class ForcedStartScenarioTest {
     }
 
     @Test
-    void forcedNodeReportsItsPendingJumpUntilItServes() {
+    void forcedNodeReportsItsPendingGenerationUntilItServes() {
         ScriptedCluster script = startCluster(List.of(1, 1, 2));
         BlockedStart start = forceStartWithNeighborDown(script, false);
         script.runFor(5 * LEASE_NANOS);

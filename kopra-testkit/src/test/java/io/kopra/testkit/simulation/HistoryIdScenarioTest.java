@@ -256,7 +256,7 @@ class HistoryIdScenarioTest {
         script.runFor(2 * LEASE_NANOS);
 
         assertThat(readAtLeast(A, position).getPosition()).isEqualTo(position);
-        assertThat(readAtLeast(A, position + 1).getError().getMessage()).contains("waits for a position jump");
+        assertThat(readAtLeast(A, position + 1).getError().getMessage()).contains("waits for a new shard generation");
         heal.run();
         script.auditCluster();
     }

@@ -1,6 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.testkit.simulation.cluster.LinkRule;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -15,6 +14,7 @@ import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Frame;
+import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.ArrayList;
@@ -59,14 +59,17 @@ class MapConflictScenarioTest {
     /** The lost branch gives up the system node of site a, or changes only generations. The cluster then replaces a node. */
     @ParameterizedTest
     @CsvSource({"0, true, false", "86400000, true, false", "86400000, true, true", "86400000, false, false"})
-    void minorityOnALostBranchJoinsTheActiveOne(long clockErrorMillis, boolean isLostBranchForced, boolean keepsRunning) {
+    void minorityOnALostBranchJoinsTheActiveOne(
+            long clockErrorMillis, boolean isLostBranchForced, boolean keepsRunning) {
         List<Runnable> majorityRestarts = killMachines(otherMachines.subList(0, 2));
         rebootSystemMachines(clockErrorMillis);
         if (isLostBranchForced) {
             majorityRestarts.add(systemMachines.get(A).killProcess());
             forceStartAfterReboot(systemMachines.get(C));
         }
-        Runnable restartMinority = keepsRunning ? script.addRule(LinkRule.isolateMachines(List.of(otherMachines.get(C)))) : otherMachines.get(C).killProcess();
+        Runnable restartMinority = keepsRunning
+                ? script.addRule(LinkRule.isolateMachines(List.of(otherMachines.get(C))))
+                : otherMachines.get(C).killProcess();
         restoreSystemMachines();
         majorityRestarts.forEach(Runnable::run);
         script.runFor(10 * LEASE_NANOS);
@@ -135,7 +138,8 @@ class MapConflictScenarioTest {
         restoreSystemMachines();
         restarts.forEach(Runnable::run);
         script.runFor(10 * LEASE_NANOS);
-        Machine activeNode = addNode(B); drainNode(otherMachines.get(B));
+        Machine activeNode = addNode(B);
+        drainNode(otherMachines.get(B));
         assertThat(activeNode.getData().getMemberId())
                 .isEqualTo(lostNode.getData().getMemberId());
 
@@ -161,10 +165,17 @@ class MapConflictScenarioTest {
                         getIndex(systemMachines.get(C)),
                         MembershipChange.newBuilder().setAdd(added.createMember())))
                 .isNull();
-        script.runFor(10 * LEASE_NANOS); drainNode(systemMachines.get(site)); return added; }
+        script.runFor(10 * LEASE_NANOS);
+        drainNode(systemMachines.get(site));
+        return added;
+    }
 
-private void drainNode(Machine machine) { assertThat(script.changeMembership(getIndex(systemMachines.get(C)), MembershipChange.newBuilder().setDrain(machine.getName()))).isNull();
-script.runFor(30 * LEASE_NANOS);
+    private void drainNode(Machine machine) {
+        assertThat(script.changeMembership(
+                        getIndex(systemMachines.get(C)),
+                        MembershipChange.newBuilder().setDrain(machine.getName())))
+                .isNull();
+        script.runFor(30 * LEASE_NANOS);
     }
 
     private boolean isOnOtherMachines(String groupId) {

@@ -60,7 +60,7 @@ class MapForkScenarioTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void mapOfTheLostHistoryDoesNotMakeALostCommitABase(boolean restartsAfterJump) {
+    void mapOfTheLostHistoryDoesNotMakeALostCommitABase(boolean restartsAfterGeneration) {
         commitWrite(restoredGroupId);
         long lostPosition = commitWrite(restoredGroupId);
         long lostHistoryId = script.getHistoryId(restoredGroupId, lostPosition);
@@ -69,7 +69,7 @@ class MapForkScenarioTest {
         Runnable restartOtherMachine = restoreSystemMachine();
         long restoredPosition = commitWrite(restoredGroupId);
         script.runFor(LEASE_NANOS);
-        if (restartsAfterJump) {
+        if (restartsAfterGeneration) {
             systemMachine.killProcess().run();
         }
 

@@ -52,7 +52,7 @@ class ShardResetScenarioTest {
         script.runFor(5 * LEASE_NANOS);
         Runnable deliverRequests = script.addRule(transmission -> {
             if (transmission.getFrame().getNodeMessagesList().stream()
-                    .anyMatch(message -> message.getJumpRequest().getToken() != 0)) {
+                    .anyMatch(message -> message.getGenerationRequest().getToken() != 0)) {
                 transmission.dropFrame();
             }
         });

@@ -84,7 +84,8 @@ class StaleSurvivorScenarioTest {
         script.runFor(LEASE_NANOS);
         Runnable heal = script.isolateSites(A);
         script.runFor(5 * LEASE_NANOS);
-        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setDeclareRollback(true))).isNull();
+        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setDeclareRollback(true)))
+                .isNull();
         Stream.of(B, C).forEach(site -> script.getMachine(site).getData().allowLossReport());
         assertThat(script.changeMembership(A, recovery)).isNull();
 

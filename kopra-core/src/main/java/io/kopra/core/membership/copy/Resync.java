@@ -118,7 +118,7 @@ public final class Resync {
     /** Unless a majority is verified, all that held a commit may have lost it, and its position must not recur. */
     void recordVerifiedSources(Shard record, int verifiedCount) {
         if (verifiedCount < ShardRecords.getMajority(record) && !isFirstRun) {
-            topology.getPendingJumps().setJumpRequired(true);
+            topology.getGenerationGate().setGenerationRequired(true);
         }
     }
 

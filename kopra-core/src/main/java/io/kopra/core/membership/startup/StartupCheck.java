@@ -251,7 +251,7 @@ public final class StartupCheck {
     }
 
     /** Returns whether the disk may lack commits that no resync is sure to notice. */
-    public boolean requiresJump() {
+    public boolean requiresGeneration() {
         return !isDiskProven && (isForced || (shardMap.getSitesCount() == 1 && nodeRecord.getIncarnation() > 0));
     }
 

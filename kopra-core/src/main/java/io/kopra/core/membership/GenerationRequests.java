@@ -10,15 +10,15 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** The members that have asked for the positions of their shards to jump. One map answers all of them. */
-final class JumpRequests {
+/** The members that have asked for a new generation of their shards. One map answers all of them. */
+final class GenerationRequests {
     /** A member repeats its request, so an expired one has been answered or is from a stopped process. */
     private record Request(long token, boolean isForced, long expiryNanos) {}
 
     private final NodeRuntime runtime;
     private final Map<Integer, Request> requestsByMemberId = new HashMap<>();
 
-    JumpRequests(NodeRuntime runtime) {
+    GenerationRequests(NodeRuntime runtime) {
         this.runtime = runtime;
     }
 
@@ -40,8 +40,8 @@ final class JumpRequests {
         MapEditor editor = new MapEditor(shardMap);
         for (Member member : shardMap.getMembersList()) {
             Request request = requestsByMemberId.get(member.getMemberId());
-            if (request != null && request.token() != member.getJumpToken()) {
-                editor.updateMember(member.toBuilder().setJumpToken(request.token()));
+            if (request != null && request.token() != member.getGenerationToken()) {
+                editor.updateMember(member.toBuilder().setGenerationToken(request.token()));
                 // A delayed request may be answered twice, so its token is no unused generation.
                 long generation = Runs.drawToken(runtime);
                 IntStream.range(0, shardMap.getShardsCount())

@@ -20,13 +20,13 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
- * Asks for a position jump in this node's shards while one is required. Only a map with this process's token answers
- * that: any other jump may itself be part of the lost history.
+ * Asks for a new shard generation in this node's shards while one is required. Only a map with this process's token answers
+ * that: any other generation may itself be part of the lost history.
  *
  * <p>After a forced start it first asks for a map that gives up the skipped members, so that this node serves no group while
  * they could return with another history.
  */
-public final class JumpRequester {
+public final class GenerationRequester {
     private final Topology topology;
     private final Messenger messenger;
     private final PeerRecords peerRecords;
@@ -37,7 +37,7 @@ public final class JumpRequester {
     /** Odd, and so never 0. */
     private long token;
 
-    public JumpRequester(
+    public GenerationRequester(
             Topology topology,
             Messenger messenger,
             PeerRecords peerRecords,
@@ -52,7 +52,7 @@ public final class JumpRequester {
         token = runId;
     }
 
-    /** Requires a new jump if {@code next} undoes one. Must precede the saving of that map, so that a restart finds the need. */
+    /** Requires a new generation if {@code next} undoes one. Must precede the saving of that map, so that a restart finds the need. */
     public void checkNextMap(ShardMap next) {
         if (undoesField(next, Shard::getGeneration)) {
             // The other branch of the map may already have the present token.
@@ -68,7 +68,7 @@ public final class JumpRequester {
 
     private void requireGeneration(boolean needsResetToken) {
         peerRecords.saveGenerationNeed(true, needsResetToken || peerRecords.needsResetToken());
-        topology.getPendingJumps().setJumpRequired(true);
+        topology.getGenerationGate().setGenerationRequired(true);
     }
 
     /** Called once per tick, and after each new map. */
@@ -86,10 +86,10 @@ public final class JumpRequester {
                             .setMemberId(ownId)
                             .addAllSkippedMemberIds(skippedIds)
                             .build());
-        } else if (member != null && member.getJumpToken() == token) {
+        } else if (member != null && member.getGenerationToken() == token) {
             peerRecords.saveGenerationNeed(false, false);
-            topology.getPendingJumps().setJumpRequired(false);
-        } else if (topology.getPendingJumps().isJumpRequired()) {
+            topology.getGenerationGate().setGenerationRequired(false);
+        } else if (topology.getGenerationGate().isGenerationRequired()) {
             handleRequest(
                     ownId,
                     JumpRequest.newBuilder()
@@ -120,7 +120,7 @@ public final class JumpRequester {
         if (senderId == request.getMemberId()) {
             ShardMap shardMap = topology.getShardMap();
             NodeMessage message =
-                    NodeMessage.newBuilder().setJumpRequest(request).build();
+                    NodeMessage.newBuilder().setGenerationRequest(request).build();
             Stream.concat(
                             ShardRecords.getSystemShard(shardMap).getMemberIdsList().stream(),
                             Stream.of(shardMap.getRecoveryMemberId()))

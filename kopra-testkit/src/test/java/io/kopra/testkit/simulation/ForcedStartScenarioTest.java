@@ -1,5 +1,8 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.testkit.simulation.cluster.ClusterSettings;
+import java.util.Collections;
+import io.kopra.api.proto.SetPlacement;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -24,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Forced starts of nodes that have lost their sync watermarks, but no data. */
+/** Forced starts of nodes that have lost their sync watermarks, with current and with old disks. */
 class ForcedStartScenarioTest {
     private record BlockedStart(Machine forced, String groupId, Runnable restartNeighbor) {}
 
@@ -206,6 +209,48 @@ class ForcedStartScenarioTest {
                 .isGreaterThan(5);
         script.awaitSettledMembers();
         assertThat(groupIds).map(groupId -> script.readCount(groupId, B)).containsOnly(1L);
+    }
+
+    /** The first {@code forcedCount} sites and the last one are full. The others are witnesses, and know the stable position. */
+    @ParameterizedTest
+    @CsvSource({"3, 1, 2", "3, 1, 0", "5, 2, 2"})
+    void groupContinuesFromTheForcedRowsIfOnlyTheSkippedMemberHasLaterOnes(int siteCount, int forcedCount, int survivingCount) {
+        ScriptedCluster script = startCluster(Collections.nCopies(siteCount, 1));
+        List<Machine> forced = script.cluster.getMachines().subList(0, forcedCount);
+        Machine skipped = script.cluster.getMachines().getLast();
+        List<String> fullSites = Stream.concat(forced.stream(), Stream.of(skipped)).map(machine -> ClusterSettings.Topology.formatSiteName(machine.getSite())).toList();
+        Runnable commitPlacement = () -> script.awaitSuccesses(List.of(script.execute(skipped.getSite(), script.createRequest(GROUP_ID)
+                .setCommit(script.testbed.client().createCommit(script.testbed.registry().allocateId())
+                        .setSetPlacement(SetPlacement.newBuilder().setHomeSite(fullSites.getLast()).addAllFullSites(fullSites))).build())));
+        if (survivingCount > 0) {
+            commitPlacement.run();
+            script.commitWrites(skipped.getSite(), List.of(GROUP_ID), survivingCount);
+            script.runFor(LEASE_NANOS);
+        }
+        // The witnesses get no frame of the forced nodes, not even through a relay, so they cannot detect the rollback.
+        Runnable heal = script.addRule(transmission -> {
+            if (transmission.getFrame().getSenderMemberId() <= forcedCount && !transmission.getReceiver().equals(skipped)) {
+                transmission.dropFrame();
+            }
+        });
+        List<MachineData.Backup> backups = forced.stream().map(machine -> machine.getData().createBackup()).toList();
+        commitPlacement.run();
+        script.commitWrites(skipped.getSite(), List.of(GROUP_ID), 3);
+        script.runFor(2 * LEASE_NANOS);
+        assertThat(script.describeReplica(GROUP_ID, forcedCount).getStablePosition()).isGreaterThan(survivingCount + 1);
+        Runnable restartSkipped = skipped.killProcess();
+        skipped.getData().allowEviction();
+        forced.forEach(machine -> machine.getData().restoreBackup(backups.get(machine.getSite()), false).run());
+        script.cluster.getNetwork().resetConnections(script.cluster.getMachines());
+        heal.run();
+
+        forceStartAfterReboot(script, forced);
+
+        assertThat(script.readCount(GROUP_ID, A)).isEqualTo(survivingCount);
+        script.commitWrite(A);
+        restartSkipped.run();
+        script.awaitSettledMembers();
+        script.auditCluster();
     }
 
     /** Restores both nodes of site C, whose later votes only B has seen, and forces one. The result's group is the other's. */

@@ -231,7 +231,7 @@ final class ConsensusChecker {
             stablePosition = voter.stablePosition;
         }
         durability.recordForkSide(voter);
-        checkRetention(voter);
+        checkRetention(memberId, voter);
     }
 
     private void skipEntries(int memberId, Skip skip) {
@@ -490,15 +490,10 @@ final class ConsensusChecker {
 
     /** Entries through the stable position may be gone, so a majority must hold rows that include them. The repair of a
      * fork discards the rows of one side. */
-    private void checkRetention(VoterImage changedVoter) {
-        int holderCount = 0;
+    private void checkRetention(int memberId, VoterImage changedVoter) {
         Shard record = epochs.getLatestRecord();
-        for (int site = 0; site < record.getMemberIdsCount(); site++) {
-            int memberId = ShardRecords.getSourceId(record, site);
-            // A lost disk is exempt until its successor votes.
-            boolean isExempt = memberId == ShardRecords.NO_MEMBER && ShardRecords.findJoin(record, site) != null;
-            holderCount += stablePosition == 0 || isExempt || getVoter(memberId).holdsRowsAt(stablePosition) ? 1 : 0;
-        }
+        // After a loss, the latest record may be of a map that the shard's voters no longer have.
+        int holderCount = Math.max(countRowHolders(record), hasPermittedLoss() ? countRowHolders(epochs.getAdoptedRecord(memberId)) : 0);
         requireTrue(
                 holderCount > record.getMemberIdsCount() / 2 || durability.isForkOpen(),
                 "retention",
@@ -506,6 +501,17 @@ final class ConsensusChecker {
                 changedVoter.name,
                 holderCount,
                 stablePosition);
+    }
+
+    private int countRowHolders(Shard record) {
+        int holderCount = 0;
+        for (int site = 0; site < record.getMemberIdsCount(); site++) {
+            int memberId = ShardRecords.getSourceId(record, site);
+            // A lost disk is exempt until its successor votes.
+            boolean isExempt = memberId == ShardRecords.NO_MEMBER && ShardRecords.findJoin(record, site) != null;
+            holderCount += stablePosition == 0 || isExempt || getVoter(memberId).holdsRowsAt(stablePosition) ? 1 : 0;
+        }
+        return holderCount;
     }
 
     /** Called before the member's batch {@code sequence} changes its replica. */
@@ -603,7 +609,7 @@ final class ConsensusChecker {
     void dropVoter(int memberId) {
         VoterImage dropped = getVoter(memberId);
         voters.remove(memberId);
-        checkRetention(dropped);
+        checkRetention(memberId, dropped);
     }
 
     /** A map that does not know the member's earlier disk has given its id to an empty node. */

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.cluster;
 
+import io.kopra.core.membership.ShardMaps;
 import com.google.common.collect.Sets;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Shard;
@@ -21,6 +22,9 @@ import java.util.stream.IntStream;
 final class LossTracker {
     private final SimulatedCluster cluster;
     private final Set<Integer> declaredLostIds = new HashSet<>();
+/** The shards for which a recovery has been requested, and is in no map yet. */
+private final Set<Integer> requestedRecoveries = new HashSet<>();
+
 
     LossTracker(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -30,13 +34,21 @@ final class LossTracker {
     void recordCommand(Machine machine, MembershipChange change) {
         MachineData data = machine.getData();
         if (change.hasForceStart()) {
+requestResets(data);
             visitShards(data.getShardMap(), data.getMemberId(), (shard, record) -> {
-                cluster.getObserver().onResetRequested(shard);
                 if (ShardRecords.countSources(record, this::holdsAllVotes) < record.getMemberIdsCount()) {
                     permitLoss(Cause.FORCED_START, shard, record, listMajorities(record, data.getMemberId()));
                 }
             });
-        } else if (change.hasDeclareRollback()) {
+        } else if (change.hasSelectMap()) {
+            for (int shard = 0; shard < data.getShardMap().getShardsCount(); shard++) {
+                Shard record = change.getSelectMap().getShards(shard);
+                cluster.getObserver().onResetRequested(shard);
+                if (shard == ShardRecords.computeSystemShard(change.getSelectMap()) || !collectSourceIds(record).equals(collectSourceIds(data.getShardMap().getShards(shard)))) {
+                    permitLoss(Cause.MAP_SELECTION, shard, record, List.of(collectSourceIds(record)));
+                }
+            }
+} else if (change.hasDeclareRollback()) {
             IntStream.range(0, data.getShardMap().getShardsCount()).forEach(cluster.getObserver()::onResetRequested);
         } else if (change.hasDeclareLost()) {
             Set<Integer> lostIds = Set.copyOf(change.getDeclareLost().getMemberIdsList());
@@ -44,7 +56,8 @@ final class LossTracker {
             for (int shard : ShardRecords.listShardsLosingMajority(data.getShardMap(), lostIds)) {
                 Shard record = data.getShardMap().getShards(shard);
                 cluster.getObserver().onResetRequested(shard);
-                permitRecovery(shard, record.toBuilder().setIsRecovering(true).build());
+                requestedRecoveries.add(shard);
+permitRecovery(shard, record.toBuilder().setIsRecovering(true).build());
             }
         }
     }
@@ -53,8 +66,8 @@ final class LossTracker {
     void recordLatestMap(ShardMap previous, ShardMap next) {
         for (int shard = 0; shard < next.getShardsCount(); shard++) {
             if (isRecovering(next.getShards(shard))
-                    && !previous.getShards(shard).getIsRecovering()) {
-                cluster.getObserver().onResetCommitted(shard);
+                    && !previous.getShards(shard).getIsRecovering() && requestedRecoveries.remove(shard)) {
+cluster.getObserver().onResetCommitted(shard);
             }
         }
     }
@@ -75,14 +88,26 @@ final class LossTracker {
     void recordLostVotes(int memberId, ShardMap diskMap, boolean isMemorySnapshot) {
         visitShards(diskMap, memberId, (shard, record) -> {
             if (isRecovering(record)) {
-                permitRecovery(shard, record);
+permitLoss(isRolledBack(memberId) ? Cause.MAJORITY_ROLLBACK : Cause.RECOVERY, shard, record, listRecoverySources(record));
             } else if (isMemorySnapshot) {
                 permitLoss(Cause.MEMORY_SNAPSHOT, shard, record, listMajorities(record, memberId));
             } else if (ShardRecords.countSources(record, this::holdsAllVotes) < ShardRecords.getMajority(record)
                     && ShardRecords.countSources(record, this::isRolledBack) > 0) {
-                permitLoss(Cause.MAJORITY_ROLLBACK, shard, record, List.of(collectSourceIds(record)));
+                requestedRecoveries.clear();
+permitLoss(Cause.MAJORITY_ROLLBACK, shard, record, List.of(collectSourceIds(record)));
             }
         });
+    }
+
+    /** A forced start resets the shards that the node stores when it serves, which are unknown while shards move. */
+    private void requestResets(MachineData forced) {
+        ShardMap shardMap = cluster.getMembership().getLatestMap();
+        for (int shard = 0; shard < shardMap.getShardsCount(); shard++) {
+            if (shardMap.getShards(shard).getMemberIdsList().contains(forced.getMemberId())
+                    || !ShardMaps.isConverged(shardMap)) {
+                cluster.getObserver().onResetRequested(shard);
+            }
+        }
     }
 
     /** Visits the member's shards in the latest map, and in {@code diskMap} if the cluster may continue from that. */
@@ -107,7 +132,11 @@ final class LossTracker {
     }
 
     private void permitRecovery(int shard, Shard record) {
-        permitLoss(Cause.RECOVERY, shard, record, List.of(Sets.difference(collectSourceIds(record), declaredLostIds)));
+        permitLoss(Cause.RECOVERY, shard, record, listRecoverySources(record));
+    }
+
+    private List<Set<Integer>> listRecoverySources(Shard record) {
+        return List.of(Sets.difference(collectSourceIds(record), declaredLostIds));
     }
 
     private void permitLoss(Cause cause, int shard, Shard record, List<Set<Integer>> memberSets) {

@@ -253,14 +253,18 @@ public final class MachineData {
 
     /** Sets the data aside and restarts the node, as the server does. */
     void handleDataLoss(String reason) {
-        boolean isEvicted =
-                mayBeEvicted && ShardRecords.isEvicted(cluster.getMembership().getLatestMap(), getMemberId());
-        if (isIntact() && !isRetired() && !isEvicted) {
+        if (isIntact() && !isRetired() && !isEvicted()) {
             throw new Violation(
                     "false data loss", "%s reports a loss although its disk is intact: %s".formatted(machine, reason));
         }
         cluster.getObserver().onNotice("%s sets its data aside: %s".formatted(machine, reason));
         wipeDisks().run();
+    }
+
+    /** After a loss of maps, another node may have this member id. */
+    private boolean isEvicted() {
+        Member member = ShardRecords.findMemberById(cluster.getMembership().getLatestMap(), getMemberId());
+        return mayBeEvicted && (member == null || member.getIsAbandoned() || !cluster.getMachine(member).equals(machine));
     }
 
     /** A node may read its removal from the system group before any node has adopted that map, but not while it votes. */

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.fault;
 
+import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
@@ -17,7 +18,9 @@ import java.util.concurrent.TimeUnit;
 final class LossFaults {
     private static final long MAX_CLOCK_ERROR_MILLIS = Duration.ofDays(365).toMillis();
 
-    private LossFaults() {}
+    private static final int FORCED_START_TIMEOUT_LEASES = 50;
+
+private LossFaults() {}
 
     /** A bare majority gets entries. One of its voters reboots, mostly with an old disk, and is forced to start without the rest. */
     static void forceStart(Fault fault) {
@@ -41,6 +44,8 @@ final class LossFaults {
                 fault.reportNotice("forces the start of " + forced);
                 forced.changeMembership(
                         MembershipChange.newBuilder().setForceStart(true).build(), _ -> {});
+                // It stays forced until it restarts. If it loses its majority meanwhile, the skipped peers wait for it.
+                fault.cluster.getScheduler().scheduleAfter(FORCED_START_TIMEOUT_LEASES * fault.cluster.getSettings().getLeaseNanos(), () -> restartIfWaiting(forced));
             });
         });
     }
@@ -148,6 +153,13 @@ final class LossFaults {
             clockError.addUndoAction(() -> machine.getHardware().clock.stepWallClock(-deltaMillis));
         }
         clockError.scheduleAfter(fault.drawDurationNanos(1.5, 5), clockError::endFault);
+    }
+
+    private static void restartIfWaiting(Machine machine) {
+        NodeStatus status = machine.getStatus();
+        if (status != null && !status.getWaitingReason().isEmpty()) {
+            machine.killProcess().run();
+        }
     }
 
     private static Fault startLag(Fault fault, List<Integer> laggingSites) {

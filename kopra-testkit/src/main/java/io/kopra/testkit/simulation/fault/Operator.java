@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.fault;
 
+import io.kopra.core.model.MapConflicts;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
@@ -16,11 +17,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
-/** Runs {@code kopra node recover} whenever a shard has lost a majority, under the preconditions of that command. */
+/** Runs {@code kopra node select-map} and {@code kopra node recover} when they are needed, under their preconditions. */
 final class Operator {
     private static final int POLL_INTERVAL_LEASES = 2;
+/** A node may leave a conflicting branch by itself within this many polls. */
+private static final int CONFLICT_POLL_COUNT = 5;
 
     private final SimulatedCluster cluster;
+private int conflictCount;
 
     Operator(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -37,7 +41,26 @@ final class Operator {
                     .map(Machine::getShardMap)
                     .filter(Objects::nonNull)
                     .max(Comparator.comparingLong(ShardMap::getVersion))
-                    .ifPresent(this::recoverShards);
+                    .ifPresent(this::repairCluster);
+        }
+    }
+
+    private void repairCluster(ShardMap shardMap) {
+        if (cluster.getMachines().stream().allMatch(machine -> Objects.requireNonNull(machine.getStatus()).getConflictingMapAddressesCount() == 0)) {
+            conflictCount = 0;
+            recoverShards(shardMap);
+        } else if (++conflictCount > CONFLICT_POLL_COUNT) {
+            selectMap(shardMap);
+        }
+    }
+
+    private void selectMap(ShardMap shardMap) {
+        for (Machine machine : cluster.getMachines()) {
+            ShardMap ownMap = machine.getShardMap();
+            if (ownMap != null && MapConflicts.haveConflict(ownMap, shardMap)) {
+                cluster.getObserver().onNotice("The operator selects map %d at %s".formatted(shardMap.getVersion(), machine));
+                machine.changeMembership(MembershipChange.newBuilder().setSelectMap(shardMap).build(), _ -> {});
+            }
         }
     }
 

@@ -31,8 +31,14 @@ final class PeerClock {
 
     /** Takes the timestamp of {@code frame}, and returns whether the frame is the first of a new process. */
     boolean recordFrame(Frame frame) {
-        boolean isNewRun = frame.getSenderIncarnation() >= incarnation && !isFromLatestRun(frame);
+        boolean isNewRun = !isFromLatestRun(frame);
         if (isNewRun) {
+            if (frame.getSenderIncarnation() < incarnation) {
+                // The member's disk was rolled back, or the frame is late. In that case the next shift is inside the
+                // latest run, and no earlier sample would bound it.
+                samples.clear();
+                oldSamples.clear();
+            }
             incarnation = frame.getSenderIncarnation();
             runId = frame.getSenderRunId();
             offsetNanos = latestNanos - frame.getSentNanos();

@@ -1,5 +1,6 @@
 package io.kopra.core.clock;
 
+import org.junit.jupiter.api.Test;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,5 +22,20 @@ class PeerClockTest {
 
         assertThat(clock.measureNanos(endNanos - SECONDS.toNanos(70), clock.getLatestNanos()))
                 .isBetween(SECONDS.toNanos(69), SECONDS.toNanos(70));
+    }
+
+    @Test
+    void followsARunWhoseIncarnationWasRolledBack() {
+        PeerClock clock = new PeerClock();
+        Frame.Builder frame = Frame.newBuilder().setSenderIncarnation(3).setSenderRunId(1);
+        clock.recordFrame(frame.setSentNanos(500).build());
+        clock.recordProbeReply(10);
+
+        clock.recordFrame(frame.setSenderIncarnation(2).setSenderRunId(2).setSentNanos(100).build());
+        clock.recordFrame(frame.setSentNanos(130).build());
+        clock.recordProbeReply(20);
+        clock.recordFrame(frame.setSentNanos(170).build());
+
+        assertThat(clock.measureNanos(0, clock.getLatestNanos())).isEqualTo(40);
     }
 }

@@ -40,9 +40,13 @@ private int conflictCount;
             cluster.getMachines().stream()
                     .map(Machine::getShardMap)
                     .filter(Objects::nonNull)
-                    .max(Comparator.comparingLong(ShardMap::getVersion))
+                    .max(Comparator.comparingLong(this::countCompatibleNodes).thenComparingLong(ShardMap::getVersion))
                     .ifPresent(this::repairCluster);
         }
+    }
+
+    private long countCompatibleNodes(ShardMap shardMap) {
+        return cluster.getMachines().stream().map(Machine::getShardMap).filter(ownMap -> ownMap != null && !MapConflicts.haveConflict(ownMap, shardMap)).count();
     }
 
     private void repairCluster(ShardMap shardMap) {
@@ -59,7 +63,8 @@ private int conflictCount;
             ShardMap ownMap = machine.getShardMap();
             if (ownMap != null && MapConflicts.haveConflict(ownMap, shardMap)) {
                 cluster.getObserver().onNotice("The operator selects map %d at %s".formatted(shardMap.getVersion(), machine));
-                machine.changeMembership(MembershipChange.newBuilder().setSelectMap(shardMap).build(), _ -> {});
+                machine.getData().allowLossReport();
+machine.changeMembership(MembershipChange.newBuilder().setSelectMap(shardMap).build(), _ -> {});
             }
         }
     }

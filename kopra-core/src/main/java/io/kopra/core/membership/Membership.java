@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import java.util.function.BooleanSupplier;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
@@ -142,9 +143,9 @@ public final class Membership {
      *
      * @param reports the answers to the start-up check
      */
-    public Resync startResync(NodeRecord nodeRecord, Collection<ProgressReport> reports, IntPredicate isExempt) {
+    public Resync startResync(NodeRecord nodeRecord, Collection<ProgressReport> reports, IntPredicate isExempt, BooleanSupplier isForced) {
         reports.forEach(report -> reconfigurationAcceptor.mergeState(report.getFallbackState()));
-        Resync started = new Resync(topology, terms, this::sendMessage, copier, nodeRecord, isExempt);
+        Resync started = new Resync(topology, terms, this::sendMessage, copier, nodeRecord, isExempt, isForced);
         resync = started;
         return started;
     }

@@ -162,7 +162,7 @@ final class RunningNode implements Membership.Host {
             runtime.environment().syncWatermark().eraseWatermark();
             topology.setDiskVerified(false);
             resync = membership.startResync(
-                    nodeRecord, check.getConfirmedReports().values(), check::isExempt);
+                    nodeRecord, check.getConfirmedReports().values(), check::isExempt, check::isForced);
             runtime.timers().scheduleAfter(0, this::runTick);
         } else if (check.requiresGeneration()) {
             runtime.environment().syncWatermark().eraseWatermark();
@@ -218,7 +218,12 @@ final class RunningNode implements Membership.Host {
     }
 
     String describeWait() {
-        List<String> silentNames = listAwaitedMemberIds().stream()
+        if (resync != null && resync.getLostRowsShardCount() > 0) {
+            return ("Its disk is behind, and no peer has the current rows of some groups in %d shards. Put the latest data"
+                            + " of this node or of an empty peer back, or run `kopra node force-start` to go on from the older rows")
+                    .formatted(resync.getLostRowsShardCount());
+        }
+List<String> silentNames = listAwaitedMemberIds().stream()
                 .map(memberId ->
                         Objects.requireNonNull(topology.findMember(memberId)).getNodeName())
                 .toList();

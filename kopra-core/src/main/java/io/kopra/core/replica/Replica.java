@@ -463,7 +463,7 @@ public final class Replica {
             effector.applyEffects(this, record.getSnapshotEffects(index));
         }
         if (record.hasSkip()) {
-            skipEntries(record.getSkip());
+            skipEntries(record.getSkip(), record.hasInstalledState());
         }
         if (record.hasInstalledState()) {
             setState(record.getInstalledState());
@@ -629,9 +629,9 @@ public final class Replica {
         effector.handleCommit(this, entry);
     }
 
-    private void skipEntries(Skip skip) {
-        if (skip.getPosition() <= commitPosition || (hasRows && commitPosition > 0)) {
-            throw createViolation("Invalid skip: position=" + skip.getPosition());
+    private void skipEntries(Skip skip, boolean installsState) {
+        if (skip.getPosition() <= commitPosition || (hasRows && commitPosition > 0 && !installsState)) {
+throw createViolation("Invalid skip: position=" + skip.getPosition());
         }
         dropHeapEntries(skip.getPosition());
         hasRows = false;

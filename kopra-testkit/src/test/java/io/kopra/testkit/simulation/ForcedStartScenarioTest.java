@@ -1,5 +1,7 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.testkit.simulation.workload.Ledger;
+import io.kopra.api.proto.Response;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
 import java.util.Collections;
 import io.kopra.api.proto.SetPlacement;
@@ -211,11 +213,45 @@ class ForcedStartScenarioTest {
         assertThat(groupIds).map(groupId -> script.readCount(groupId, B)).containsOnly(1L);
     }
 
-    /** The first {@code forcedCount} sites and the last one are full. The others are witnesses, and know the stable position. */
+    
     @ParameterizedTest
     @CsvSource({"3, 1, 2", "3, 1, 0", "5, 2, 2"})
     void groupContinuesFromTheForcedRowsIfOnlyTheSkippedMemberHasLaterOnes(int siteCount, int forcedCount, int survivingCount) {
         ScriptedCluster script = startCluster(Collections.nCopies(siteCount, 1));
+        Runnable restartSkipped = rollBackFullSites(script, forcedCount, survivingCount);
+
+        forceStartAfterReboot(script, script.cluster.getMachines().subList(0, forcedCount));
+
+        assertThat(script.readCount(GROUP_ID, A)).isEqualTo(survivingCount);
+        script.commitWrite(A);
+        restartSkipped.run();
+        script.awaitSettledMembers();
+        script.auditCluster();
+    }
+
+    @Test
+    void rolledBackNodeKeepsTheLastRowsUntilItIsForced() {
+        ScriptedCluster script = startCluster(List.of(1, 1, 1));
+        Runnable restartLastSite = rollBackFullSites(script, 1, 2);
+        script.getMachine(C).getData().wipeDisks().run();
+        restartLastSite.run();
+        script.runFor(10 * LEASE_NANOS);
+        assertThat(getStatus(script.getMachine(A)).getWaitingReason()).contains("no peer has the current rows", "force-start");
+
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setForceStart(true))).isNull();
+
+        Response read = script.awaitSuccesses(List.of(script.execute(A, script.createRead(GROUP_ID)))).getFirst();
+        assertThat(Ledger.decodeCount(read)).isEqualTo(2);
+        assertThat(read.getResetToken()).isNotZero();
+        script.awaitSettledMembers();
+        script.auditCluster();
+    }
+
+    /**
+     * The first {@code forcedCount} sites and the last one are full. Those first sites return to {@code survivingCount}
+     * writes, the witnesses know a later stable position, and the last site is stopped until the returned action runs.
+     */
+    private static Runnable rollBackFullSites(ScriptedCluster script, int forcedCount, int survivingCount) {
         List<Machine> forced = script.cluster.getMachines().subList(0, forcedCount);
         Machine skipped = script.cluster.getMachines().getLast();
         List<String> fullSites = Stream.concat(forced.stream(), Stream.of(skipped)).map(machine -> ClusterSettings.Topology.formatSiteName(machine.getSite())).toList();
@@ -242,18 +278,11 @@ class ForcedStartScenarioTest {
         skipped.getData().allowEviction();
         forced.forEach(machine -> machine.getData().restoreBackup(backups.get(machine.getSite()), false).run());
         script.cluster.getNetwork().resetConnections(script.cluster.getMachines());
-        heal.run();
+heal.run();
+return restartSkipped;
+}
 
-        forceStartAfterReboot(script, forced);
-
-        assertThat(script.readCount(GROUP_ID, A)).isEqualTo(survivingCount);
-        script.commitWrite(A);
-        restartSkipped.run();
-        script.awaitSettledMembers();
-        script.auditCluster();
-    }
-
-    /** Restores both nodes of site C, whose later votes only B has seen, and forces one. The result's group is the other's. */
+/** Restores both nodes of site C, whose later votes only B has seen, and forces one. The result's group is the other's. */
     private static BlockedStart forceStartWithRestoredNeighborDown(
             ScriptedCluster script, int lostRestartCount, boolean restartsSkipped) {
         Machine forced = findMachineInC(script, true);

@@ -78,6 +78,18 @@ final class CopyPage {
             return position;
         }
 
+        Placement findLatestPlacement() {
+            long commitPosition = getReplica().getCommitPosition();
+            Placement placement = getReplica().getState().getPlacement();
+            for (GroupHeader header : headers) {
+                if (header.getCommitPosition() > commitPosition) {
+                    commitPosition = header.getCommitPosition();
+                    placement = header.getState().getPlacement();
+                }
+            }
+            return placement;
+        }
+
         int findRows(long minPosition) {
             return findSource(header -> !header.getLacksRows() && header.getCommitPosition() >= minPosition);
         }
@@ -129,6 +141,8 @@ final class CopyPage {
     private final ByteString nextKey;
     private int loadingCount;
     private boolean isReleased;
+private boolean keepsLastRows;
+private boolean acceptsLostRows = true;
 
     /**
      * @param listings preferred source first
@@ -187,6 +201,19 @@ final class CopyPage {
         groups.values().forEach(group -> group.isFallback = true);
     }
 
+    /**
+     * Makes an exception from {@link #allowMissingRows} for a group of which no replica has stable rows, since a skip would
+     * discard the last ones. The page then does not finish, unless {@code acceptsLostRows} lets it go on from those.
+     */
+    void keepLastRows(boolean acceptsLostRows) {
+        keepsLastRows = true;
+        this.acceptsLostRows = acceptsLostRows;
+    }
+
+    boolean awaitsLostRows() {
+        return !acceptsLostRows && groups.values().stream().anyMatch(group -> group.isLost && lacksRows(group));
+    }
+
     /** Returns the first key after this page, or an empty key if it is the shard's last. */
     ByteString getNextKey() {
         return nextKey;
@@ -233,7 +260,14 @@ final class CopyPage {
         int chosenIndex = NO_SOURCE;
         List<PulledGroup> pulled = new ArrayList<>();
         for (Group group : groups.values()) {
-            if (mustGiveUpRows(group)) {
+            if (keepsLastRows && lacksRows(group) && group.findRows(group.getStablePosition()) == NO_SOURCE) {
+                group.isFallback = group.isLost && acceptsLostRows;
+                if (!group.isFallback) {
+                    continue;
+                }
+                installOwnRowsIfLatest(group);
+            }
+if (mustGiveUpRows(group)) {
                 skipLostEntries(group);
             }
             int index = chooseSource(group);
@@ -283,6 +317,21 @@ final class CopyPage {
                     .setState(replica.getState());
             replicaLog.logRecord(replica, GroupRecord.newBuilder().setSkip(skip));
         }
+    }
+
+    /** Like {@link #skipLostEntries}, and makes this node's rows those of the new position. */
+    private void installOwnRowsIfLatest(Group group) {
+        Replica replica = group.getReplica();
+        long rowsPosition = replica.getCommitPosition();
+        if (!replica.hasRows() || rowsPosition == 0 || group.findRows(rowsPosition + 1) != NO_SOURCE) {
+            return;
+        }
+        long position = 1 + Arrays.stream(group.headers).mapToLong(GroupHeader::getLastPosition).reduce(replica.getLastPosition(), Math::max);
+        GroupState state = replica.getState().toBuilder()
+                .setHistoryId(HistoryChain.computeRecoveredId(HistoryChain.getHistoryId(rowsPosition, replica.getState()), position))
+                .setPlacement(group.findLatestPlacement())
+                .build();
+        replicaLog.logRecord(replica, GroupRecord.newBuilder().setSkip(Skip.newBuilder().setPosition(position).setState(state)).setInstalledState(state));
     }
 
     /** Returns whether a source retains entries, or waits for a snapshot, for which it buffers their effects. */
@@ -341,15 +390,8 @@ final class CopyPage {
 
     /** The stable position may rest on the former member's rows if this site is full, or may only just have been demoted. */
     private boolean mustHoldRows(Group group) {
-        long commitPosition = group.getReplica().getCommitPosition();
-        Placement placement = group.getReplica().getState().getPlacement();
-        for (GroupHeader header : group.headers) {
-            if (header.getCommitPosition() > commitPosition) {
-                commitPosition = header.getCommitPosition();
-                placement = header.getState().getPlacement();
-            }
-        }
-        boolean mayBeDemoted = placement.getReplicaChangePosition() > Math.max(1, group.getStablePosition())
+        Placement placement = group.findLatestPlacement();
+boolean mayBeDemoted = placement.getReplicaChangePosition() > Math.max(1, group.getStablePosition())
                 && SiteSets.contains(topology.getStorageSites(), topology.getSite());
         return mayBeDemoted || Placements.isRowSite(placement, topology.getSite());
     }

@@ -1,5 +1,6 @@
 package io.kopra.core.membership.copy;
 
+import java.util.function.BooleanSupplier;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
@@ -35,10 +36,13 @@ public final class Resync {
     private final long runId;
     private final boolean isFirstRun;
     private final IntPredicate isExempt;
+private final BooleanSupplier isForced;
     private final Map<Integer, Summary> summariesByMemberId = new HashMap<>();
     private final BitSet shards;
     private final BitSet unsummarizedShards;
     private final BitSet unfinishedShards;
+/** The unfinished shards that wait for a forced start, because no source has the rows of one of their groups. */
+private final BitSet lostRowsShards = new BitSet();
 
     /** {@code isExempt} selects the members that are not waited for, because their data is gone. */
     public Resync(
@@ -47,12 +51,13 @@ public final class Resync {
             MembershipSender sender,
             ShardCopier copier,
             NodeRecord nodeRecord,
-            IntPredicate isExempt) {
+            IntPredicate isExempt, BooleanSupplier isForced) {
         this.topology = topology;
         this.terms = terms;
         this.sender = sender;
         this.copier = copier;
         this.isExempt = isExempt;
+this.isForced = isForced;
         baseline = nodeRecord.getResyncBaseline();
         baselineShards = BitSet.valueOf(baseline.getVotingShards().toByteArray());
         runId = nodeRecord.getRunsList().getLast().getRunId();
@@ -148,6 +153,19 @@ public final class Resync {
                 .filter(memberId -> !isExempt.test(memberId) || !isSilent(memberId));
     }
 
+    /** Returns whether an operator has accepted that a group whose current rows are lost continues from older ones. */
+    boolean isForced() {
+        return isForced.getAsBoolean();
+    }
+
+    void recordLostRows(int shard, boolean hasLostRows) {
+        lostRowsShards.set(shard, hasLostRows);
+    }
+
+    public int getLostRowsShardCount() {
+        return lostRowsShards.cardinality();
+    }
+
     private boolean isSilent(int memberId) {
         return lacksSummary(memberId) || copier.isSilentSource(memberId);
     }
@@ -170,6 +188,7 @@ public final class Resync {
     void finishShard(int shard) {
         unsummarizedShards.clear(shard);
         unfinishedShards.clear(shard);
+lostRowsShards.clear(shard);
         if (isFinished()) {
             // Shards finish in no order, so renewing each at once would split the table into thousands of ranges.
             shards.stream().forEach(terms::renewHeldTerms);

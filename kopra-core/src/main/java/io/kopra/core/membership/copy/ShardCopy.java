@@ -238,6 +238,9 @@ final class ShardCopy {
                 canDeclareRowsLost ? earlierStablePositions : Map.of());
         if (resync != null) {
             listedPage.allowMissingRows();
+if (canDeclareRowsLost) {
+listedPage.keepLastRows(resync.isForced());
+}
         }
         page = listedPage;
         listedPage.loadReplicas(() -> continuePage(listedPage));
@@ -259,10 +262,14 @@ final class ShardCopy {
 
     /**
      * Returns whether this node may decide that a group's rows are lost. Replicas would differ if two joining members
-     * decided differently, so one at a time does, and only on listings from every member that may hold data.
+     * decided differently, so one at a time does, and only on listings from every member that may hold data. A
+     * resync decides only if its sources are a majority, so that no recovery will. Each such node takes the latest rows.
      */
     private boolean canDeclareRowsLost(List<Integer> unansweredIds) {
-        int ownId = topology.getMemberId();
+        if (resync != null) {
+return unansweredIds.isEmpty() && !getRecord().getIsRecovering() && listingsByMemberId.size() + 1 >= ShardRecords.getMajority(getRecord());
+}
+int ownId = topology.getMemberId();
         return recoveryEpoch != 0
                 && unansweredIds.isEmpty()
                 && ShardRecords.streamJoinerIds(getRecord()).allMatch(memberId -> memberId >= ownId);
@@ -270,6 +277,9 @@ final class ShardCopy {
 
     private void continuePage(CopyPage current) {
         CopyPage.Pull next = current.choosePull();
+if (resync != null) {
+resync.recordLostRows(shard, current.awaitsLostRows());
+}
         if (next != null && ++pullCount <= MAX_PULLS_PER_PAGE) {
             requestId = copier.createRequestId();
             sourceId = next.source().getMemberId();

@@ -201,12 +201,13 @@ final class ConsensusChecker {
     void checkDurableRecord(int memberId, GroupRecord record) {
         VoterImage voter = getVoter(memberId);
         voter.raisePromise(record.getPromisedBallot());
-        voter.hasRows &= !record.getDropsRows() && !record.hasSkip();
+        HistoryNode keptRowsNode = voter.hasRows && !record.getDropsRows() ? voter.committedNode : tree.getRoot();
+voter.hasRows &= !record.getDropsRows() && !record.hasSkip();
         if (record.hasSkip()) {
             skipEntries(memberId, record.getSkip());
         }
         if (record.hasInstalledState()) {
-            installRows(memberId, record);
+            installRows(memberId, record, keptRowsNode);
         }
         record.getLearnedEntriesList().forEach(entry -> commitEntry(memberId, entry));
         if (record.hasAccepted()) {
@@ -248,12 +249,12 @@ final class ConsensusChecker {
                 : tree.listNodes(position).stream().findFirst().orElse(voter.committedNode);
     }
 
-    private void installRows(int memberId, GroupRecord record) {
+    private void installRows(int memberId, GroupRecord record, HistoryNode keptRowsNode) {
         VoterImage voter = getVoter(memberId);
         HistoryNode node = tree.findNodeById(
                 voter.commitPosition, record.getInstalledState().getHistoryId());
         if (node == null && isRecovering(memberId)) {
-            node = recoverRows(memberId, record);
+            node = recoverRows(memberId, record, keptRowsNode);
         }
         if (node == null) {
             throw new Violation(
@@ -266,10 +267,10 @@ final class ConsensusChecker {
         voter.hasAlteredRows = false;
     }
 
-    /** Adds the state in which the member has the latest rows of a source, or no rows, at a later position. */
-    private HistoryNode recoverRows(int memberId, GroupRecord record) {
+    /** Adds the state in which the member has the latest rows of a source, or else those of {@code keptRowsNode}, at a later position. */
+    private HistoryNode recoverRows(int memberId, GroupRecord record, HistoryNode keptRowsNode) {
         long position = getVoter(memberId).commitPosition;
-        HistoryNode rowsNode = tree.getRoot();
+        HistoryNode rowsNode = keptRowsNode;
         if (record.getSnapshotEffectsCount() > 0) {
             for (VoterImage source : listVoters(ShardRecords.streamCopySourceIds(epochs.getAdoptedRecord(memberId))
                     .boxed()
@@ -279,7 +280,11 @@ final class ConsensusChecker {
                 }
             }
         }
-        // Like an entry from before the loss, the state is not yet held by a majority.
+        // Forced nodes decide independently, and may install the same rows at two positions.
+        HistoryNode durableEnd = tree.getDurableEnd();
+        boolean isRepeated = durableEnd.entry == null && Objects.equals(durableEnd.parent, rowsNode);
+        rowsNode = isRepeated && durableEnd.position < position ? durableEnd : rowsNode;
+// Like an entry from before the loss, the state is not yet held by a majority.
         HistoryNode node = new HistoryNode(
                 rowsNode,
                 position,
@@ -294,7 +299,7 @@ final class ConsensusChecker {
     }
 
     private boolean isRecovering(int memberId) {
-        return hasPermittedLoss() && epochs.getAdoptedRecord(memberId).getIsRecovering();
+        return hasPermittedLoss() && (epochs.getAdoptedRecord(memberId).getIsRecovering() || epochs.isForced(memberId));
     }
 
     /** Checks that a message promises nothing that its sender could forget. */

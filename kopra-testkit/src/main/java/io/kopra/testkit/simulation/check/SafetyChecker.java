@@ -81,7 +81,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         this.membership = cluster.getMembership();
         this.grantTracker = new GrantTracker(cluster.getSettings().timing().maxClockDrift());
         this.epochsByShard = cluster.getMembership().getLatestMap().getShardsList().stream()
-                .map(ShardEpochs::new)
+                .map(record -> new ShardEpochs(record, cluster::isForcedToStart))
                 .toList();
         this.resetsByShard = epochsByShard.stream().map(_ -> new ShardResets()).toList();
         this.registry = registry;

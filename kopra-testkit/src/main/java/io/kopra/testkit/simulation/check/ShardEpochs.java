@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.check;
 
+import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.kopra.api.proto.Shard;
@@ -19,10 +20,13 @@ final class ShardEpochs {
     private final Map<Shard, Integer> lossCountsByRecord = new HashMap<>();
 
     private final Set<Integer> wipedMemberIds = new HashSet<>();
+private final IntPredicate isForced;
     private final Map<Integer, Integer> sitesByMemberId = new HashMap<>();
     private int lossCount;
 
-    ShardEpochs(Shard firstRecord) {
+    /** {@code isForced} selects the members that are forced to start, and do not vote yet. */
+ShardEpochs(Shard firstRecord, IntPredicate isForced) {
+this.isForced = isForced;
         addRecord(firstRecord);
         firstRecord.getMemberIdsList().forEach(memberId -> recordAdoption(memberId, firstRecord.getEpoch()));
     }
@@ -41,7 +45,11 @@ final class ShardEpochs {
         wipedMemberIds.remove(memberId);
     }
 
-    void recordWipedDisk(int memberId) {
+    boolean isForced(int memberId) {
+return isForced.test(memberId);
+}
+
+void recordWipedDisk(int memberId) {
         wipedMemberIds.add(memberId);
     }
 

@@ -36,6 +36,7 @@ public final class Machine {
     private @Nullable NodeProcess process;
 
     private boolean repeatsReads;
+private boolean isForced;
     private @Nullable Runnable interruption;
     private int stepsUntilInterruption;
     private boolean hasProcedures = true;
@@ -92,7 +93,11 @@ public final class Machine {
         return hardware.watermark.getRunId() != 0 && hardware.watermark.getRunId() == data.getRunId();
     }
 
-    /** Returns the name, site and address by which an operator adds this machine. */
+    boolean isForcedToStart() {
+return isForced && !hasSyncWatermark();
+}
+
+/** Returns the name, site and address by which an operator adds this machine. */
     public Member createMember() {
         return Member.newBuilder()
                 .setNodeName(name)
@@ -104,7 +109,8 @@ public final class Machine {
     /** Submits an operator's change. {@code onFinished} receives null or the error, unless the node is down or stops. */
     public void changeMembership(MembershipChange change, Consumer<@Nullable RequestError> onFinished) {
         runOnNode(node -> {
-            cluster.getLossTracker().recordCommand(this, change);
+            isForced |= change.getForceStart();
+cluster.getLossTracker().recordCommand(this, change);
             try {
                 node.changeMembership(change, onFinished);
             } catch (KopraException refusal) {
@@ -118,7 +124,9 @@ public final class Machine {
         Runnable release = downtime.addHold();
         if (process != null) {
             process.readCounters().forEach((counter, count) -> endedProcessCounters.merge(counter, count, Long::sum));
-            data.recordVerification();
+            // The next recovery may still find the records of an unfinished forced start.
+isForced = isForcedToStart();
+data.recordVerification();
             process.stopTasks();
             process = null;
             hardware.store.discardUnflushedWrites(cluster.getRandom());

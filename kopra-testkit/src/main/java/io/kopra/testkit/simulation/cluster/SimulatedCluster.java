@@ -133,6 +133,11 @@ public final class SimulatedCluster {
         return retiringMachines.contains(machine);
     }
 
+    /** Returns whether the member's process has been forced to start, and has not yet verified its disk. */
+    public boolean isForcedToStart(int memberId) {
+        return getMachines().stream().anyMatch(machine -> machine.getData().getMemberId() == memberId && machine.isForcedToStart());
+    }
+
     public MembershipHistory getMembership() {
         return membership;
     }

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.fault;
 
+import io.kopra.testkit.simulation.cluster.Violation;
 import io.kopra.core.model.MapConflicts;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.Member;
@@ -17,7 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
-/** Runs {@code kopra node select-map} and {@code kopra node recover} when they are needed, under their preconditions. */
+/** Runs the {@code kopra node} commands {@code select-map}, {@code recover} and {@code force-start} when they are needed, under their preconditions. */
 final class Operator {
     private static final int POLL_INTERVAL_LEASES = 2;
 /** A node may leave a conflicting branch by itself within this many polls. */
@@ -37,11 +38,21 @@ private int conflictCount;
         if (cluster.getMachines().stream()
                 .allMatch(machine -> machine.getStatus() != null
                         && !machine.getHardware().pause.isSuspended())) {
-            cluster.getMachines().stream()
+            cluster.getMachines().forEach(this::forceStartIfRowsAreLost);
+cluster.getMachines().stream()
                     .map(Machine::getShardMap)
                     .filter(Objects::nonNull)
                     .max(Comparator.comparingLong(this::countCompatibleNodes).thenComparingLong(ShardMap::getVersion))
                     .ifPresent(this::repairCluster);
+        }
+    }
+
+    private void forceStartIfRowsAreLost(Machine machine) {
+        if (Objects.requireNonNull(machine.getStatus()).getWaitingReason().contains("no peer has the current rows")) {
+            Violation.requireTrue(cluster.getMachines().stream().anyMatch(other -> !other.getData().isIntact()), "false data loss", "%s reports lost rows although no disk is old", machine);
+            cluster.getObserver().onNotice("The operator forces the start of " + machine);
+            cluster.getMachines().forEach(other -> other.getData().allowEviction());
+            machine.changeMembership(MembershipChange.newBuilder().setForceStart(true).build(), _ -> {});
         }
     }
 

@@ -25,7 +25,7 @@ class ConsensusCheckerTest {
 
     private final List<Entry> chosenEntries = new ArrayList<>();
     private final ShardEpochs epochs = new ShardEpochs(
-            Shard.newBuilder().setEpoch(1).addAllMemberIds(List.of(0, 1, 2)).build());
+            Shard.newBuilder().setEpoch(1).addAllMemberIds(List.of(0, 1, 2)).build(), _ -> false);
     private boolean hasUsableGrants;
     private final ConsensusChecker checker = new ConsensusChecker(
             "g",

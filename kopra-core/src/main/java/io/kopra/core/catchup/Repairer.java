@@ -75,7 +75,8 @@ public final class Repairer {
         if (voters == null || elections.isRunning(replica)) {
             return;
         }
-        int site = leaderChoice.chooseRepairSite(replica, voters, declinedSites);
+        endRepeatedBallot(replica, unresolved);
+int site = leaderChoice.chooseRepairSite(replica, voters, declinedSites);
         if (site == localVoter.getSite()) {
             leadGroup(replica, voters);
         } else if (site != LeaderChoice.NO_SITE && (declinedSites != 0 || learner.tryStartFetch(replica))) {
@@ -105,6 +106,18 @@ public final class Repairer {
     /** Finds a leader for a group with undelivered messages. Waiting is not enough: each voter may expect another. */
     public void ensureLeader(Replica replica) {
         startRepair(replica, true, 0, LogId.getDefaultInstance());
+    }
+
+    /**
+     * Stops leading if {@code unresolved} is in this node's ballot and beyond its log. A run that a rollback has erased then
+     * used the same ballot, and only a higher one clears the marks of its entries.
+     */
+    private void endRepeatedBallot(Replica replica, LogId unresolved) {
+        if (unresolved.getPosition() > replica.getLastPosition()
+                && Ballots.isSame(unresolved.getBallot(), replica.getAcceptedBallot())
+                && localVoter.isLeading(replica)) {
+            replicaLog.logPromiseIfHigher(replica, localVoter.createBallot(unresolved.getBallot().getRound() + 1, 0));
+        }
     }
 
     private void leadGroup(Replica replica, VoterSet voters) {
@@ -160,6 +173,7 @@ public final class Repairer {
 
     public void handleFetch(Replica replica, int site, Fetch fetch) {
         replicaLog.logPromiseIfHigher(replica, fetch.getPromisedBallot());
+endRepeatedBallot(replica, fetch.getUnresolved());
         if (fetch.getRequestsElection()) {
             requestElection(replica, fetch.getDeclinedSites());
             return;

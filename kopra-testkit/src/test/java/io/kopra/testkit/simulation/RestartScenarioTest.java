@@ -1,5 +1,8 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.core.wire.Accept;
+import io.kopra.core.proto.Ballot;
+import io.kopra.core.model.Ballots;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -23,6 +26,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Schedules in which a leader stops, and later resumes its round with no {@code Prepare} or must not. */
 class RestartScenarioTest {
     private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    /** After a rollback, a leader may repeat a ballot in which a survivor has marked lost entries. The rule stands in for that. */
+    @ParameterizedTest
+    @ValueSource(ints = {A, B})
+    void leaderEndsABallotThatHasAMarkBeyondItsLog(int markedSite) {
+        script.commitWrite(A);
+Ballot ballot = script.sentMessages.stream()
+                .filter(sent -> sent.isAccept() && sent.body().groupId().equals(GROUP_ID))
+                .map(sent -> ((Accept) sent.body()).ballot())
+                .toList()
+                .getLast();
+        Runnable removeRule = script.addRule(transmission -> {
+            Frame.Builder frame = transmission.getFrame().toBuilder();
+            for (NodeMessage.Builder message : frame.getNodeMessagesBuilderList()) {
+                if (message.hasLeaseReply() && transmission.getReceiver().getSite() == markedSite) {
+                    message.getLeaseReplyBuilder().getChangesBuilder().addChangesBuilder().setGroupId(GROUP_ID).setMark(Ballots.createMark(ballot, 10));
+                }
+            }
+            transmission.replaceFrame(frame.build());
+        });
+        script.runFor(LEASE_NANOS);
+        removeRule.run();
+
+        script.auditCluster();
+    }
 
     @Test
     void writesWithoutPrepareAfterEachRestart() {

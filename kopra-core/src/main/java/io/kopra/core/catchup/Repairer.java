@@ -76,7 +76,7 @@ public final class Repairer {
             return;
         }
         endRepeatedBallot(replica, unresolved);
-int site = leaderChoice.chooseRepairSite(replica, voters, declinedSites);
+        int site = leaderChoice.chooseRepairSite(replica, voters, declinedSites);
         if (site == localVoter.getSite()) {
             leadGroup(replica, voters);
         } else if (site != LeaderChoice.NO_SITE && (declinedSites != 0 || learner.tryStartFetch(replica))) {
@@ -116,7 +116,8 @@ int site = leaderChoice.chooseRepairSite(replica, voters, declinedSites);
         if (unresolved.getPosition() > replica.getLastPosition()
                 && Ballots.isSame(unresolved.getBallot(), replica.getAcceptedBallot())
                 && localVoter.isLeading(replica)) {
-            replicaLog.logPromiseIfHigher(replica, localVoter.createBallot(unresolved.getBallot().getRound() + 1, 0));
+            replicaLog.logPromiseIfHigher(
+                    replica, localVoter.createBallot(unresolved.getBallot().getRound() + 1, 0));
         }
     }
 
@@ -173,7 +174,7 @@ int site = leaderChoice.chooseRepairSite(replica, voters, declinedSites);
 
     public void handleFetch(Replica replica, int site, Fetch fetch) {
         replicaLog.logPromiseIfHigher(replica, fetch.getPromisedBallot());
-endRepeatedBallot(replica, fetch.getUnresolved());
+        endRepeatedBallot(replica, fetch.getUnresolved());
         if (fetch.getRequestsElection()) {
             requestElection(replica, fetch.getDeclinedSites());
             return;

@@ -1,6 +1,5 @@
 package io.kopra.core.membership;
 
-import java.util.function.BooleanSupplier;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
@@ -45,6 +44,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -143,7 +143,11 @@ public final class Membership {
      *
      * @param reports the answers to the start-up check
      */
-    public Resync startResync(NodeRecord nodeRecord, Collection<ProgressReport> reports, IntPredicate isExempt, BooleanSupplier isForced) {
+    public Resync startResync(
+            NodeRecord nodeRecord,
+            Collection<ProgressReport> reports,
+            IntPredicate isExempt,
+            BooleanSupplier isForced) {
         reports.forEach(report -> reconfigurationAcceptor.mergeState(report.getFallbackState()));
         Resync started = new Resync(topology, terms, this::sendMessage, copier, nodeRecord, isExempt, isForced);
         resync = started;

@@ -223,7 +223,7 @@ final class RunningNode implements Membership.Host {
                             + " of this node or of an empty peer back, or run `kopra node force-start` to go on from the older rows")
                     .formatted(resync.getLostRowsShardCount());
         }
-List<String> silentNames = listAwaitedMemberIds().stream()
+        List<String> silentNames = listAwaitedMemberIds().stream()
                 .map(memberId ->
                         Objects.requireNonNull(topology.findMember(memberId)).getNodeName())
                 .toList();

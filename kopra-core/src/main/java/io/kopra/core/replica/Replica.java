@@ -631,7 +631,7 @@ public final class Replica {
 
     private void skipEntries(Skip skip, boolean installsState) {
         if (skip.getPosition() <= commitPosition || (hasRows && commitPosition > 0 && !installsState)) {
-throw createViolation("Invalid skip: position=" + skip.getPosition());
+            throw createViolation("Invalid skip: position=" + skip.getPosition());
         }
         dropHeapEntries(skip.getPosition());
         hasRows = false;

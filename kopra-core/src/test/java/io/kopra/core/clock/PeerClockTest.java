@@ -1,11 +1,11 @@
 package io.kopra.core.clock;
 
-import org.junit.jupiter.api.Test;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.core.proto.Frame;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,7 +31,10 @@ class PeerClockTest {
         clock.recordFrame(frame.setSentNanos(500).build());
         clock.recordProbeReply(10);
 
-        clock.recordFrame(frame.setSenderIncarnation(2).setSenderRunId(2).setSentNanos(100).build());
+        clock.recordFrame(frame.setSenderIncarnation(2)
+                .setSenderRunId(2)
+                .setSentNanos(100)
+                .build());
         clock.recordFrame(frame.setSentNanos(130).build());
         clock.recordProbeReply(20);
         clock.recordFrame(frame.setSentNanos(170).build());

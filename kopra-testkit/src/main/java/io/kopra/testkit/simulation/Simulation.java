@@ -24,7 +24,8 @@ final class Simulation {
     private static final double IDLE_PHASE_PROBABILITY = 0.02;
 
     /** The share of the runs in which acknowledged commits may be lost. */
-private static final double LOSS_PROBABILITY = Double.parseDouble(System.getProperty("kopra.lossProbability", "0.2"));
+    private static final double LOSS_PROBABILITY =
+            Double.parseDouble(System.getProperty("kopra.lossProbability", "0.2"));
 
     private final long seed;
     private final SeededRandom random;

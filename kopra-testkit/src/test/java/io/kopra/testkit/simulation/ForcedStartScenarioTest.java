@@ -1,10 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.testkit.simulation.workload.Ledger;
-import io.kopra.api.proto.Response;
-import io.kopra.testkit.simulation.cluster.ClusterSettings;
-import java.util.Collections;
-import io.kopra.api.proto.SetPlacement;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -16,11 +11,16 @@ import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.SetPlacement;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
+import io.kopra.testkit.simulation.cluster.ClusterSettings;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
+import io.kopra.testkit.simulation.workload.Ledger;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -213,10 +213,10 @@ class ForcedStartScenarioTest {
         assertThat(groupIds).map(groupId -> script.readCount(groupId, B)).containsOnly(1L);
     }
 
-    
     @ParameterizedTest
     @CsvSource({"3, 1, 2", "3, 1, 0", "5, 2, 2"})
-    void groupContinuesFromTheForcedRowsIfOnlyTheSkippedMemberHasLaterOnes(int siteCount, int forcedCount, int survivingCount) {
+    void groupContinuesFromTheForcedRowsIfOnlyTheSkippedMemberHasLaterOnes(
+            int siteCount, int forcedCount, int survivingCount) {
         ScriptedCluster script = startCluster(Collections.nCopies(siteCount, 1));
         Runnable restartSkipped = rollBackFullSites(script, forcedCount, survivingCount);
 
@@ -236,11 +236,14 @@ class ForcedStartScenarioTest {
         script.getMachine(C).getData().wipeDisks().run();
         restartLastSite.run();
         script.runFor(10 * LEASE_NANOS);
-        assertThat(getStatus(script.getMachine(A)).getWaitingReason()).contains("no peer has the current rows", "force-start");
+        assertThat(getStatus(script.getMachine(A)).getWaitingReason())
+                .contains("no peer has the current rows", "force-start");
 
-        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setForceStart(true))).isNull();
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setForceStart(true)))
+                .isNull();
 
-        Response read = script.awaitSuccesses(List.of(script.execute(A, script.createRead(GROUP_ID)))).getFirst();
+        Response read = script.awaitSuccesses(List.of(script.execute(A, script.createRead(GROUP_ID))))
+                .getFirst();
         assertThat(Ledger.decodeCount(read)).isEqualTo(2);
         assertThat(read.getResetToken()).isNotZero();
         script.awaitSettledMembers();
@@ -254,10 +257,19 @@ class ForcedStartScenarioTest {
     private static Runnable rollBackFullSites(ScriptedCluster script, int forcedCount, int survivingCount) {
         List<Machine> forced = script.cluster.getMachines().subList(0, forcedCount);
         Machine skipped = script.cluster.getMachines().getLast();
-        List<String> fullSites = Stream.concat(forced.stream(), Stream.of(skipped)).map(machine -> ClusterSettings.Topology.formatSiteName(machine.getSite())).toList();
-        Runnable commitPlacement = () -> script.awaitSuccesses(List.of(script.execute(skipped.getSite(), script.createRequest(GROUP_ID)
-                .setCommit(script.testbed.client().createCommit(script.testbed.registry().allocateId())
-                        .setSetPlacement(SetPlacement.newBuilder().setHomeSite(fullSites.getLast()).addAllFullSites(fullSites))).build())));
+        List<String> fullSites = Stream.concat(forced.stream(), Stream.of(skipped))
+                .map(machine -> ClusterSettings.Topology.formatSiteName(machine.getSite()))
+                .toList();
+        Runnable commitPlacement = () -> script.awaitSuccesses(List.of(script.execute(
+                skipped.getSite(),
+                script.createRequest(GROUP_ID)
+                        .setCommit(script.testbed
+                                .client()
+                                .createCommit(script.testbed.registry().allocateId())
+                                .setSetPlacement(SetPlacement.newBuilder()
+                                        .setHomeSite(fullSites.getLast())
+                                        .addAllFullSites(fullSites)))
+                        .build())));
         if (survivingCount > 0) {
             commitPlacement.run();
             script.commitWrites(skipped.getSite(), List.of(GROUP_ID), survivingCount);
@@ -265,24 +277,29 @@ class ForcedStartScenarioTest {
         }
         // The witnesses get no frame of the forced nodes, not even through a relay, so they cannot detect the rollback.
         Runnable heal = script.addRule(transmission -> {
-            if (transmission.getFrame().getSenderMemberId() <= forcedCount && !transmission.getReceiver().equals(skipped)) {
+            if (transmission.getFrame().getSenderMemberId() <= forcedCount
+                    && !transmission.getReceiver().equals(skipped)) {
                 transmission.dropFrame();
             }
         });
-        List<MachineData.Backup> backups = forced.stream().map(machine -> machine.getData().createBackup()).toList();
+        List<MachineData.Backup> backups =
+                forced.stream().map(machine -> machine.getData().createBackup()).toList();
         commitPlacement.run();
         script.commitWrites(skipped.getSite(), List.of(GROUP_ID), 3);
         script.runFor(2 * LEASE_NANOS);
-        assertThat(script.describeReplica(GROUP_ID, forcedCount).getStablePosition()).isGreaterThan(survivingCount + 1);
+        assertThat(script.describeReplica(GROUP_ID, forcedCount).getStablePosition())
+                .isGreaterThan(survivingCount + 1);
         Runnable restartSkipped = skipped.killProcess();
         skipped.getData().allowEviction();
-        forced.forEach(machine -> machine.getData().restoreBackup(backups.get(machine.getSite()), false).run());
+        forced.forEach(machine -> machine.getData()
+                .restoreBackup(backups.get(machine.getSite()), false)
+                .run());
         script.cluster.getNetwork().resetConnections(script.cluster.getMachines());
-heal.run();
-return restartSkipped;
-}
+        heal.run();
+        return restartSkipped;
+    }
 
-/** Restores both nodes of site C, whose later votes only B has seen, and forces one. The result's group is the other's. */
+    /** Restores both nodes of site C, whose later votes only B has seen, and forces one. The result's group is the other's. */
     private static BlockedStart forceStartWithRestoredNeighborDown(
             ScriptedCluster script, int lostRestartCount, boolean restartsSkipped) {
         Machine forced = findMachineInC(script, true);

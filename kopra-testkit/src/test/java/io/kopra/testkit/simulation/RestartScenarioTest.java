@@ -1,8 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.core.wire.Accept;
-import io.kopra.core.proto.Ballot;
-import io.kopra.core.model.Ballots;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -14,8 +11,11 @@ import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.wire.Accept;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -32,7 +32,7 @@ class RestartScenarioTest {
     @ValueSource(ints = {A, B})
     void leaderEndsABallotThatHasAMarkBeyondItsLog(int markedSite) {
         script.commitWrite(A);
-Ballot ballot = script.sentMessages.stream()
+        Ballot ballot = script.sentMessages.stream()
                 .filter(sent -> sent.isAccept() && sent.body().groupId().equals(GROUP_ID))
                 .map(sent -> ((Accept) sent.body()).ballot())
                 .toList()
@@ -41,7 +41,11 @@ Ballot ballot = script.sentMessages.stream()
             Frame.Builder frame = transmission.getFrame().toBuilder();
             for (NodeMessage.Builder message : frame.getNodeMessagesBuilderList()) {
                 if (message.hasLeaseReply() && transmission.getReceiver().getSite() == markedSite) {
-                    message.getLeaseReplyBuilder().getChangesBuilder().addChangesBuilder().setGroupId(GROUP_ID).setMark(Ballots.createMark(ballot, 10));
+                    message.getLeaseReplyBuilder()
+                            .getChangesBuilder()
+                            .addChangesBuilder()
+                            .setGroupId(GROUP_ID)
+                            .setMark(Ballots.createMark(ballot, 10));
                 }
             }
             transmission.replaceFrame(frame.build());

@@ -141,8 +141,8 @@ final class CopyPage {
     private final ByteString nextKey;
     private int loadingCount;
     private boolean isReleased;
-private boolean keepsLastRows;
-private boolean acceptsLostRows = true;
+    private boolean keepsLastRows;
+    private boolean acceptsLostRows = true;
 
     /**
      * @param listings preferred source first
@@ -267,7 +267,7 @@ private boolean acceptsLostRows = true;
                 }
                 installOwnRowsIfLatest(group);
             }
-if (mustGiveUpRows(group)) {
+            if (mustGiveUpRows(group)) {
                 skipLostEntries(group);
             }
             int index = chooseSource(group);
@@ -326,12 +326,20 @@ if (mustGiveUpRows(group)) {
         if (!replica.hasRows() || rowsPosition == 0 || group.findRows(rowsPosition + 1) != NO_SOURCE) {
             return;
         }
-        long position = 1 + Arrays.stream(group.headers).mapToLong(GroupHeader::getLastPosition).reduce(replica.getLastPosition(), Math::max);
+        long position = 1
+                + Arrays.stream(group.headers)
+                        .mapToLong(GroupHeader::getLastPosition)
+                        .reduce(replica.getLastPosition(), Math::max);
         GroupState state = replica.getState().toBuilder()
-                .setHistoryId(HistoryChain.computeRecoveredId(HistoryChain.getHistoryId(rowsPosition, replica.getState()), position))
+                .setHistoryId(HistoryChain.computeRecoveredId(
+                        HistoryChain.getHistoryId(rowsPosition, replica.getState()), position))
                 .setPlacement(group.findLatestPlacement())
                 .build();
-        replicaLog.logRecord(replica, GroupRecord.newBuilder().setSkip(Skip.newBuilder().setPosition(position).setState(state)).setInstalledState(state));
+        replicaLog.logRecord(
+                replica,
+                GroupRecord.newBuilder()
+                        .setSkip(Skip.newBuilder().setPosition(position).setState(state))
+                        .setInstalledState(state));
     }
 
     /** Returns whether a source retains entries, or waits for a snapshot, for which it buffers their effects. */
@@ -391,7 +399,7 @@ if (mustGiveUpRows(group)) {
     /** The stable position may rest on the former member's rows if this site is full, or may only just have been demoted. */
     private boolean mustHoldRows(Group group) {
         Placement placement = group.findLatestPlacement();
-boolean mayBeDemoted = placement.getReplicaChangePosition() > Math.max(1, group.getStablePosition())
+        boolean mayBeDemoted = placement.getReplicaChangePosition() > Math.max(1, group.getStablePosition())
                 && SiteSets.contains(topology.getStorageSites(), topology.getSite());
         return mayBeDemoted || Placements.isRowSite(placement, topology.getSite());
     }

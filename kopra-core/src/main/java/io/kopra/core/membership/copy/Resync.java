@@ -1,6 +1,5 @@
 package io.kopra.core.membership.copy;
 
-import java.util.function.BooleanSupplier;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -36,13 +36,13 @@ public final class Resync {
     private final long runId;
     private final boolean isFirstRun;
     private final IntPredicate isExempt;
-private final BooleanSupplier isForced;
+    private final BooleanSupplier isForced;
     private final Map<Integer, Summary> summariesByMemberId = new HashMap<>();
     private final BitSet shards;
     private final BitSet unsummarizedShards;
     private final BitSet unfinishedShards;
-/** The unfinished shards that wait for a forced start, because no source has the rows of one of their groups. */
-private final BitSet lostRowsShards = new BitSet();
+    /** The unfinished shards that wait for a forced start, because no source has the rows of one of their groups. */
+    private final BitSet lostRowsShards = new BitSet();
 
     /** {@code isExempt} selects the members that are not waited for, because their data is gone. */
     public Resync(
@@ -51,13 +51,14 @@ private final BitSet lostRowsShards = new BitSet();
             MembershipSender sender,
             ShardCopier copier,
             NodeRecord nodeRecord,
-            IntPredicate isExempt, BooleanSupplier isForced) {
+            IntPredicate isExempt,
+            BooleanSupplier isForced) {
         this.topology = topology;
         this.terms = terms;
         this.sender = sender;
         this.copier = copier;
         this.isExempt = isExempt;
-this.isForced = isForced;
+        this.isForced = isForced;
         baseline = nodeRecord.getResyncBaseline();
         baselineShards = BitSet.valueOf(baseline.getVotingShards().toByteArray());
         runId = nodeRecord.getRunsList().getLast().getRunId();
@@ -188,7 +189,7 @@ this.isForced = isForced;
     void finishShard(int shard) {
         unsummarizedShards.clear(shard);
         unfinishedShards.clear(shard);
-lostRowsShards.clear(shard);
+        lostRowsShards.clear(shard);
         if (isFinished()) {
             // Shards finish in no order, so renewing each at once would split the table into thousands of ranges.
             shards.stream().forEach(terms::renewHeldTerms);

@@ -238,9 +238,9 @@ final class ShardCopy {
                 canDeclareRowsLost ? earlierStablePositions : Map.of());
         if (resync != null) {
             listedPage.allowMissingRows();
-if (canDeclareRowsLost) {
-listedPage.keepLastRows(resync.isForced());
-}
+            if (canDeclareRowsLost) {
+                listedPage.keepLastRows(resync.isForced());
+            }
         }
         page = listedPage;
         listedPage.loadReplicas(() -> continuePage(listedPage));
@@ -267,9 +267,11 @@ listedPage.keepLastRows(resync.isForced());
      */
     private boolean canDeclareRowsLost(List<Integer> unansweredIds) {
         if (resync != null) {
-return unansweredIds.isEmpty() && !getRecord().getIsRecovering() && listingsByMemberId.size() + 1 >= ShardRecords.getMajority(getRecord());
-}
-int ownId = topology.getMemberId();
+            return unansweredIds.isEmpty()
+                    && !getRecord().getIsRecovering()
+                    && listingsByMemberId.size() + 1 >= ShardRecords.getMajority(getRecord());
+        }
+        int ownId = topology.getMemberId();
         return recoveryEpoch != 0
                 && unansweredIds.isEmpty()
                 && ShardRecords.streamJoinerIds(getRecord()).allMatch(memberId -> memberId >= ownId);
@@ -277,9 +279,9 @@ int ownId = topology.getMemberId();
 
     private void continuePage(CopyPage current) {
         CopyPage.Pull next = current.choosePull();
-if (resync != null) {
-resync.recordLostRows(shard, current.awaitsLostRows());
-}
+        if (resync != null) {
+            resync.recordLostRows(shard, current.awaitsLostRows());
+        }
         if (next != null && ++pullCount <= MAX_PULLS_PER_PAGE) {
             requestId = copier.createRequestId();
             sourceId = next.source().getMemberId();

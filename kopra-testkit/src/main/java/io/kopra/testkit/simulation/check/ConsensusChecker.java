@@ -202,7 +202,7 @@ final class ConsensusChecker {
         VoterImage voter = getVoter(memberId);
         voter.raisePromise(record.getPromisedBallot());
         HistoryNode keptRowsNode = voter.hasRows && !record.getDropsRows() ? voter.committedNode : tree.getRoot();
-voter.hasRows &= !record.getDropsRows() && !record.hasSkip();
+        voter.hasRows &= !record.getDropsRows() && !record.hasSkip();
         if (record.hasSkip()) {
             skipEntries(memberId, record.getSkip());
         }
@@ -284,7 +284,7 @@ voter.hasRows &= !record.getDropsRows() && !record.hasSkip();
         HistoryNode durableEnd = tree.getDurableEnd();
         boolean isRepeated = durableEnd.entry == null && Objects.equals(durableEnd.parent, rowsNode);
         rowsNode = isRepeated && durableEnd.position < position ? durableEnd : rowsNode;
-// Like an entry from before the loss, the state is not yet held by a majority.
+        // Like an entry from before the loss, the state is not yet held by a majority.
         HistoryNode node = new HistoryNode(
                 rowsNode,
                 position,
@@ -498,7 +498,8 @@ voter.hasRows &= !record.getDropsRows() && !record.hasSkip();
     private void checkRetention(int memberId, VoterImage changedVoter) {
         Shard record = epochs.getLatestRecord();
         // After a loss, the latest record may be of a map that the shard's voters no longer have.
-        int holderCount = Math.max(countRowHolders(record), hasPermittedLoss() ? countRowHolders(epochs.getAdoptedRecord(memberId)) : 0);
+        int holderCount = Math.max(
+                countRowHolders(record), hasPermittedLoss() ? countRowHolders(epochs.getAdoptedRecord(memberId)) : 0);
         requireTrue(
                 holderCount > record.getMemberIdsCount() / 2 || durability.isForkOpen(),
                 "retention",

@@ -37,6 +37,7 @@ final class DurabilityChecker {
     /** Shortens the durable path to the state that {@code survivors} can rebuild. */
     void permitLoss(List<VoterImage> survivors) {
         tree.setDurableEnd(findSurvivingNode(survivors));
+        tree.recordLostCommits(findCommittedEnd(survivors.stream()));
 
         // A survivor may still hold the history that an earlier loss has replaced, and it then counts as much as any
         // other.

@@ -22,6 +22,8 @@ final class HistoryNode {
     final int lossCount;
     /** A node has treated this state as committed. */
     boolean isAnnounced;
+    /** The entry has survived a loss only in a tail. If its proposer is a survivor, that may treat it as uncommitted. */
+    boolean isCommitLost;
     /** The node is a prefix of {@link HistoryTree#getDurableEnd}, so its loss is a violation. */
     boolean isDurable;
 
@@ -61,6 +63,15 @@ final class HistoryNode {
     HistoryNode findPrefix(long maxPosition) {
         HistoryNode node = this;
         while (node.position > maxPosition) {
+            node = node.getParent();
+        }
+        return node;
+    }
+
+    /** Returns the longest prefix of this announced node that a later current read must include. */
+    HistoryNode findVisiblePrefix() {
+        HistoryNode node = findDurablePrefix();
+        while (node.isCommitLost) {
             node = node.getParent();
         }
         return node;

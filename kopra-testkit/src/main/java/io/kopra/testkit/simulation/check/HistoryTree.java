@@ -24,7 +24,7 @@ final class HistoryTree {
     private final Consumer<HistoryNode> onTruncated;
     private HistoryNode durableEnd = root;
 
-    /** {@code onTruncated} gets the last node that stays durable, whenever later ones stop being so. */
+    /** {@code onTruncated} gets the last node that reads must still include, whenever a loss excuses later ones. */
     HistoryTree(Consumer<HistoryNode> onTruncated) {
         this.onTruncated = onTruncated;
         root.isDurable = true;
@@ -52,6 +52,14 @@ final class HistoryTree {
             onTruncated.accept(commonPrefix);
         }
         durableEnd = newEnd;
+    }
+
+    /** Records that no survivor knows the durable nodes after {@code committedEnd} to be committed. */
+    void recordLostCommits(HistoryNode committedEnd) {
+        for (HistoryNode node = durableEnd; !node.equals(committedEnd); node = node.getParent()) {
+            node.isCommitLost = true;
+        }
+        onTruncated.accept(committedEnd);
     }
 
     /** Returns the last durable node that is announced. A current read that starts now must include it. */

@@ -200,7 +200,7 @@ final class ResponseChecker {
         }
         requireTrue(
                 history.streamLaterDeletions(node)
-                        .noneMatch(deletion -> deletion.isPrefixOf(arrival.floor.findDurablePrefix())),
+                        .noneMatch(deletion -> deletion.isPrefixOf(arrival.floor.findVisiblePrefix())),
                 "deleted data",
                 "Commit %d on %s returned its result after the group was deleted",
                 id,
@@ -228,7 +228,7 @@ final class ResponseChecker {
     private boolean describesState(Request request, Arrival arrival, Response response, String source) {
         if (response.getError().getCode() == ErrorCode.INVALID_REQUEST
                 && request.getRead().getConsistency() == Consistency.AT_LEAST
-                && request.getRead().getPosition() > arrival.floor.findDurablePrefix().position) {
+                && request.getRead().getPosition() > arrival.floor.findVisiblePrefix().position) {
             return false;
         }
         return !request.getCommit().hasResolveDeadLetter()
@@ -274,12 +274,12 @@ final class ResponseChecker {
 
     private void checkCurrent(HistoryNode node, HistoryNode floor, String source) {
         requireTrue(
-                floor.findDurablePrefix().isPrefixOf(node),
+                floor.findVisiblePrefix().isPrefixOf(node),
                 "stale read",
                 "%s read position %d of %s, which lacks the position %d that was committed before it arrived",
                 source,
                 node.position,
                 groupId,
-                floor.findDurablePrefix().position);
+                floor.findVisiblePrefix().position);
     }
 }

@@ -243,7 +243,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         GroupChecks checks = getChecks(request.getGroupId());
 
         HistoryNode node = checks.responses.checkResponse(pending.request, pending.arrival, response);
-        if (node != null && node.isDurable && isLedgerRequest(request)) {
+        if (node != null && node.isDurable && !node.isCommitLost && isLedgerRequest(request)) {
             checks.dataOrder.checkResponse(pending.request, response);
         }
         if (node != null && request.hasRead() && !response.hasError()) {

@@ -1,6 +1,5 @@
 package io.kopra.testkit.simulation.check;
 
-import java.util.function.IntPredicate;
 import static java.util.Objects.requireNonNull;
 
 import io.kopra.api.proto.Shard;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** The records that one shard has had, the one that each member has durably adopted, and its permitted losses. */
 final class ShardEpochs {
@@ -20,13 +20,13 @@ final class ShardEpochs {
     private final Map<Shard, Integer> lossCountsByRecord = new HashMap<>();
 
     private final Set<Integer> wipedMemberIds = new HashSet<>();
-private final IntPredicate isForced;
+    private final IntPredicate isForced;
     private final Map<Integer, Integer> sitesByMemberId = new HashMap<>();
     private int lossCount;
 
     /** {@code isForced} selects the members that are forced to start, and do not vote yet. */
-ShardEpochs(Shard firstRecord, IntPredicate isForced) {
-this.isForced = isForced;
+    ShardEpochs(Shard firstRecord, IntPredicate isForced) {
+        this.isForced = isForced;
         addRecord(firstRecord);
         firstRecord.getMemberIdsList().forEach(memberId -> recordAdoption(memberId, firstRecord.getEpoch()));
     }
@@ -46,10 +46,10 @@ this.isForced = isForced;
     }
 
     boolean isForced(int memberId) {
-return isForced.test(memberId);
-}
+        return isForced.test(memberId);
+    }
 
-void recordWipedDisk(int memberId) {
+    void recordWipedDisk(int memberId) {
         wipedMemberIds.add(memberId);
     }
 

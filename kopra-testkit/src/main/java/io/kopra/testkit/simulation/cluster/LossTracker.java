@@ -1,10 +1,10 @@
 package io.kopra.testkit.simulation.cluster;
 
-import io.kopra.core.membership.ShardMaps;
 import com.google.common.collect.Sets;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.testkit.simulation.cluster.PermittedLoss.Cause;
 import java.util.HashSet;
@@ -22,9 +22,8 @@ import java.util.stream.IntStream;
 final class LossTracker {
     private final SimulatedCluster cluster;
     private final Set<Integer> declaredLostIds = new HashSet<>();
-/** The shards for which a recovery has been requested, and is in no map yet. */
-private final Set<Integer> requestedRecoveries = new HashSet<>();
-
+    /** The shards for which a recovery has been requested, and is in no map yet. */
+    private final Set<Integer> requestedRecoveries = new HashSet<>();
 
     LossTracker(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -34,7 +33,7 @@ private final Set<Integer> requestedRecoveries = new HashSet<>();
     void recordCommand(Machine machine, MembershipChange change) {
         MachineData data = machine.getData();
         if (change.hasForceStart()) {
-requestResets(data);
+            requestResets(data);
             visitShards(data.getShardMap(), data.getMemberId(), (shard, record) -> {
                 if (ShardRecords.countSources(record, this::holdsAllVotes) < record.getMemberIdsCount()) {
                     permitLoss(Cause.FORCED_START, shard, record, listMajorities(record, data.getMemberId()));
@@ -44,11 +43,13 @@ requestResets(data);
             for (int shard = 0; shard < data.getShardMap().getShardsCount(); shard++) {
                 Shard record = change.getSelectMap().getShards(shard);
                 cluster.getObserver().onResetRequested(shard);
-                if (shard == ShardRecords.computeSystemShard(change.getSelectMap()) || !collectSourceIds(record).equals(collectSourceIds(data.getShardMap().getShards(shard)))) {
+                if (shard == ShardRecords.computeSystemShard(change.getSelectMap())
+                        || !collectSourceIds(record)
+                                .equals(collectSourceIds(data.getShardMap().getShards(shard)))) {
                     permitLoss(Cause.MAP_SELECTION, shard, record, List.of(collectSourceIds(record)));
                 }
             }
-} else if (change.hasDeclareRollback()) {
+        } else if (change.hasDeclareRollback()) {
             IntStream.range(0, data.getShardMap().getShardsCount()).forEach(cluster.getObserver()::onResetRequested);
         } else if (change.hasDeclareLost()) {
             Set<Integer> lostIds = Set.copyOf(change.getDeclareLost().getMemberIdsList());
@@ -57,7 +58,7 @@ requestResets(data);
                 Shard record = data.getShardMap().getShards(shard);
                 cluster.getObserver().onResetRequested(shard);
                 requestedRecoveries.add(shard);
-permitRecovery(shard, record.toBuilder().setIsRecovering(true).build());
+                permitRecovery(shard, record.toBuilder().setIsRecovering(true).build());
             }
         }
     }
@@ -66,8 +67,9 @@ permitRecovery(shard, record.toBuilder().setIsRecovering(true).build());
     void recordLatestMap(ShardMap previous, ShardMap next) {
         for (int shard = 0; shard < next.getShardsCount(); shard++) {
             if (isRecovering(next.getShards(shard))
-                    && !previous.getShards(shard).getIsRecovering() && requestedRecoveries.remove(shard)) {
-cluster.getObserver().onResetCommitted(shard);
+                    && !previous.getShards(shard).getIsRecovering()
+                    && requestedRecoveries.remove(shard)) {
+                cluster.getObserver().onResetCommitted(shard);
             }
         }
     }
@@ -88,13 +90,17 @@ cluster.getObserver().onResetCommitted(shard);
     void recordLostVotes(int memberId, ShardMap diskMap, boolean isMemorySnapshot) {
         visitShards(diskMap, memberId, (shard, record) -> {
             if (isRecovering(record)) {
-permitLoss(isRolledBack(memberId) ? Cause.MAJORITY_ROLLBACK : Cause.RECOVERY, shard, record, listRecoverySources(record));
+                permitLoss(
+                        isRolledBack(memberId) ? Cause.MAJORITY_ROLLBACK : Cause.RECOVERY,
+                        shard,
+                        record,
+                        listRecoverySources(record));
             } else if (isMemorySnapshot) {
                 permitLoss(Cause.MEMORY_SNAPSHOT, shard, record, listMajorities(record, memberId));
             } else if (ShardRecords.countSources(record, this::holdsAllVotes) < ShardRecords.getMajority(record)
                     && ShardRecords.countSources(record, this::isRolledBack) > 0) {
                 requestedRecoveries.clear();
-permitLoss(Cause.MAJORITY_ROLLBACK, shard, record, List.of(collectSourceIds(record)));
+                permitLoss(Cause.MAJORITY_ROLLBACK, shard, record, List.of(collectSourceIds(record)));
             }
         });
     }

@@ -36,7 +36,7 @@ public final class Machine {
     private @Nullable NodeProcess process;
 
     private boolean repeatsReads;
-private boolean isForced;
+    private boolean isForced;
     private @Nullable Runnable interruption;
     private int stepsUntilInterruption;
     private boolean hasProcedures = true;
@@ -94,10 +94,10 @@ private boolean isForced;
     }
 
     boolean isForcedToStart() {
-return isForced && !hasSyncWatermark();
-}
+        return isForced && !hasSyncWatermark();
+    }
 
-/** Returns the name, site and address by which an operator adds this machine. */
+    /** Returns the name, site and address by which an operator adds this machine. */
     public Member createMember() {
         return Member.newBuilder()
                 .setNodeName(name)
@@ -110,7 +110,7 @@ return isForced && !hasSyncWatermark();
     public void changeMembership(MembershipChange change, Consumer<@Nullable RequestError> onFinished) {
         runOnNode(node -> {
             isForced |= change.getForceStart();
-cluster.getLossTracker().recordCommand(this, change);
+            cluster.getLossTracker().recordCommand(this, change);
             try {
                 node.changeMembership(change, onFinished);
             } catch (KopraException refusal) {
@@ -125,8 +125,8 @@ cluster.getLossTracker().recordCommand(this, change);
         if (process != null) {
             process.readCounters().forEach((counter, count) -> endedProcessCounters.merge(counter, count, Long::sum));
             // The next recovery may still find the records of an unfinished forced start.
-isForced = isForcedToStart();
-data.recordVerification();
+            isForced = isForcedToStart();
+            data.recordVerification();
             process.stopTasks();
             process = null;
             hardware.store.discardUnflushedWrites(cluster.getRandom());

@@ -264,7 +264,10 @@ public final class MachineData {
     /** After a loss of maps, another node may have this member id. */
     private boolean isEvicted() {
         Member member = ShardRecords.findMemberById(cluster.getMembership().getLatestMap(), getMemberId());
-        return mayBeEvicted && (member == null || member.getIsAbandoned() || !cluster.getMachine(member).equals(machine));
+        return mayBeEvicted
+                && (member == null
+                        || member.getIsAbandoned()
+                        || !cluster.getMachine(member).equals(machine));
     }
 
     /** A node may read its removal from the system group before any node has adopted that map, but not while it votes. */

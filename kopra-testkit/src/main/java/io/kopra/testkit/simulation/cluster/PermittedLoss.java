@@ -20,8 +20,8 @@ public record PermittedLoss(
         FORCED_START,
         /** {@code kopra node recover}, or a further loss of a disk during that recovery. */
         RECOVERY,
-/** {@code kopra node select-map}, in a shard whose sources differ between the two maps. */
-MAP_SELECTION,
+        /** {@code kopra node select-map}, in a shard whose sources differ between the two maps. */
+        MAP_SELECTION,
         /** A voter has returned to a snapshot that includes its sync watermark. */
         MEMORY_SNAPSHOT
     }

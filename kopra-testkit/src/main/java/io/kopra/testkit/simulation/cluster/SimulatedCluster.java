@@ -135,7 +135,8 @@ public final class SimulatedCluster {
 
     /** Returns whether the member's process has been forced to start, and has not yet verified its disk. */
     public boolean isForcedToStart(int memberId) {
-        return getMachines().stream().anyMatch(machine -> machine.getData().getMemberId() == memberId && machine.isForcedToStart());
+        return getMachines().stream()
+                .anyMatch(machine -> machine.getData().getMemberId() == memberId && machine.isForcedToStart());
     }
 
     public MembershipHistory getMembership() {

@@ -1,7 +1,7 @@
 package io.kopra.testkit.simulation.fault;
 
-import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ShardRecords;
@@ -20,7 +20,7 @@ final class LossFaults {
 
     private static final int FORCED_START_TIMEOUT_LEASES = 50;
 
-private LossFaults() {}
+    private LossFaults() {}
 
     /** A bare majority gets entries. One of its voters reboots, mostly with an old disk, and is forced to start without the rest. */
     static void forceStart(Fault fault) {
@@ -45,7 +45,12 @@ private LossFaults() {}
                 forced.changeMembership(
                         MembershipChange.newBuilder().setForceStart(true).build(), _ -> {});
                 // It stays forced until it restarts. If it loses its majority meanwhile, the skipped peers wait for it.
-                fault.cluster.getScheduler().scheduleAfter(FORCED_START_TIMEOUT_LEASES * fault.cluster.getSettings().getLeaseNanos(), () -> restartIfWaiting(forced));
+                fault.cluster
+                        .getScheduler()
+                        .scheduleAfter(
+                                FORCED_START_TIMEOUT_LEASES
+                                        * fault.cluster.getSettings().getLeaseNanos(),
+                                () -> restartIfWaiting(forced));
             });
         });
     }

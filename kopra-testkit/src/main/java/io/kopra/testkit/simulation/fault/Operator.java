@@ -1,7 +1,5 @@
 package io.kopra.testkit.simulation.fault;
 
-import io.kopra.testkit.simulation.cluster.Violation;
-import io.kopra.core.model.MapConflicts;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
@@ -10,9 +8,11 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.SimulatedCluster;
+import io.kopra.testkit.simulation.cluster.Violation;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -21,11 +21,11 @@ import java.util.Set;
 /** Runs the {@code kopra node} commands {@code select-map}, {@code recover} and {@code force-start} when they are needed, under their preconditions. */
 final class Operator {
     private static final int POLL_INTERVAL_LEASES = 2;
-/** A node may leave a conflicting branch by itself within this many polls. */
-private static final int CONFLICT_POLL_COUNT = 5;
+    /** A node may leave a conflicting branch by itself within this many polls. */
+    private static final int CONFLICT_POLL_COUNT = 5;
 
     private final SimulatedCluster cluster;
-private int conflictCount;
+    private int conflictCount;
 
     Operator(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -39,7 +39,7 @@ private int conflictCount;
                 .allMatch(machine -> machine.getStatus() != null
                         && !machine.getHardware().pause.isSuspended())) {
             cluster.getMachines().forEach(this::forceStartIfRowsAreLost);
-cluster.getMachines().stream()
+            cluster.getMachines().stream()
                     .map(Machine::getShardMap)
                     .filter(Objects::nonNull)
                     .max(Comparator.comparingLong(this::countCompatibleNodes).thenComparingLong(ShardMap::getVersion))
@@ -49,19 +49,30 @@ cluster.getMachines().stream()
 
     private void forceStartIfRowsAreLost(Machine machine) {
         if (Objects.requireNonNull(machine.getStatus()).getWaitingReason().contains("no peer has the current rows")) {
-            Violation.requireTrue(cluster.getMachines().stream().anyMatch(other -> !other.getData().isIntact()), "false data loss", "%s reports lost rows although no disk is old", machine);
+            Violation.requireTrue(
+                    cluster.getMachines().stream()
+                            .anyMatch(other -> !other.getData().isIntact()),
+                    "false data loss",
+                    "%s reports lost rows although no disk is old",
+                    machine);
             cluster.getObserver().onNotice("The operator forces the start of " + machine);
             cluster.getMachines().forEach(other -> other.getData().allowEviction());
-            machine.changeMembership(MembershipChange.newBuilder().setForceStart(true).build(), _ -> {});
+            machine.changeMembership(
+                    MembershipChange.newBuilder().setForceStart(true).build(), _ -> {});
         }
     }
 
     private long countCompatibleNodes(ShardMap shardMap) {
-        return cluster.getMachines().stream().map(Machine::getShardMap).filter(ownMap -> ownMap != null && !MapConflicts.haveConflict(ownMap, shardMap)).count();
+        return cluster.getMachines().stream()
+                .map(Machine::getShardMap)
+                .filter(ownMap -> ownMap != null && !MapConflicts.haveConflict(ownMap, shardMap))
+                .count();
     }
 
     private void repairCluster(ShardMap shardMap) {
-        if (cluster.getMachines().stream().allMatch(machine -> Objects.requireNonNull(machine.getStatus()).getConflictingMapAddressesCount() == 0)) {
+        if (cluster.getMachines().stream()
+                .allMatch(machine ->
+                        Objects.requireNonNull(machine.getStatus()).getConflictingMapAddressesCount() == 0)) {
             conflictCount = 0;
             recoverShards(shardMap);
         } else if (++conflictCount > CONFLICT_POLL_COUNT) {
@@ -73,9 +84,11 @@ cluster.getMachines().stream()
         for (Machine machine : cluster.getMachines()) {
             ShardMap ownMap = machine.getShardMap();
             if (ownMap != null && MapConflicts.haveConflict(ownMap, shardMap)) {
-                cluster.getObserver().onNotice("The operator selects map %d at %s".formatted(shardMap.getVersion(), machine));
+                cluster.getObserver()
+                        .onNotice("The operator selects map %d at %s".formatted(shardMap.getVersion(), machine));
                 machine.getData().allowLossReport();
-machine.changeMembership(MembershipChange.newBuilder().setSelectMap(shardMap).build(), _ -> {});
+                machine.changeMembership(
+                        MembershipChange.newBuilder().setSelectMap(shardMap).build(), _ -> {});
             }
         }
     }

@@ -42,6 +42,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.jar.Manifest;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,10 @@ final class InstrumentingClassLoader extends URLClassLoader {
     /** The resource names of the types that the node and a procedure exchange, which both must get from one loader. */
     private static final List<String> SHARED_PREFIXES =
             List.of("io/kopra/api/", "com/google/protobuf/", getResourceName(CancellationChecks.class.getName()));
+
+    /** Shared unless a jar bundles them: Kopra's classes, and libraries with native code, which a JVM binds to one loader. */
+    private static final List<String> DELEGATED_PREFIXES =
+            List.of("io/kopra/", "com/github/luben/zstd/", "org/rocksdb/", "io/netty/");
 
     /**
      * The inserted code changes no stack map frame, so the original frames are kept. Computing them would need every class
@@ -77,8 +82,26 @@ final class InstrumentingClassLoader extends URLClassLoader {
             if (loadedClass != null) {
                 return loadedClass;
             }
-            return overridesParent(getResourceName(name)) ? findClass(name) : super.loadClass(name, resolve);
+            String resourceName = getResourceName(name);
+            if (overridesParent(resourceName)) {
+                return findClass(name);
+            }
+            URL libraryUrl = findNodeLibraryClass(resourceName);
+            return libraryUrl == null ? super.loadClass(name, resolve) : defineInstrumentedClass(name, libraryUrl);
         }
+    }
+
+    /**
+     * Returns the class file of a library in the node's {@code lib/}. This loader defines it again, since the node's copy would
+     * link to the node's versions of the libraries that a jar bundles.
+     */
+    private @Nullable URL findNodeLibraryClass(String resourceName) {
+        if (Stream.concat(SHARED_PREFIXES.stream(), DELEGATED_PREFIXES.stream()).anyMatch(resourceName::startsWith)) {
+            return null;
+        }
+        URL url = getParent().getResource(resourceName);
+        // The JDK's classes have the protocol jrt.
+        return url != null && url.getProtocol().equals("jar") ? url : null;
     }
 
     @Override
@@ -137,6 +160,10 @@ final class InstrumentingClassLoader extends URLClassLoader {
         if (url == null) {
             throw new ClassNotFoundException(name);
         }
+        return defineInstrumentedClass(name, url);
+    }
+
+    private Class<?> defineInstrumentedClass(String name, URL url) throws ClassNotFoundException {
         try {
             byte[] bytes = instrumentClass(Resources.toByteArray(url));
             if (!(url.openConnection() instanceof JarURLConnection jar)) {

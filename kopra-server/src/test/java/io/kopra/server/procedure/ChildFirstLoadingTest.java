@@ -74,6 +74,29 @@ class ChildFirstLoadingTest {
     }
 
     @Test
+    void linksTheNodesLibrariesToABundledOne() throws Exception {
+        String factoryName = "org.slf4j.LoggerFactory";
+        URL apiJar =
+                Class.forName(factoryName).getProtectionDomain().getCodeSource().getLocation();
+        try (var loader = createLoader(Path.of(apiJar.toURI()))) {
+            Object logger = loader.loadClass(factoryName)
+                    .getMethod("getLogger", String.class)
+                    .invoke(null, "procedure");
+            assertThat(logger.getClass().getName()).isEqualTo("org.slf4j.impl.JDK14LoggerAdapter");
+        }
+    }
+
+    @Test
+    void sharesUnbundledClassesThatCannotBeDefinedTwice() throws Exception {
+        try (var loader = createLoader(writeJar())) {
+            for (String name :
+                    List.of("com.github.luben.zstd.Zstd", "com.sun.tools.javac.Main", Procedures.class.getName())) {
+                assertThat(loader.loadClass(name)).isSameAs(loader.getParent().loadClass(name));
+            }
+        }
+    }
+
+    @Test
     void loadsAClassFromADirectory() throws Exception {
         Path classFile = directory.resolve(getResourceName(JsonNull.class));
         Files.createDirectories(classFile.getParent());

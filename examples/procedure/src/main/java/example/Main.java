@@ -14,7 +14,7 @@ public final class Main {
 
     public static void main(String[] arguments) {
         try (KopraClient client = new KopraClient(ClientConfig.loadFile(Path.of(arguments[0])))) {
-            long bobPosition = client.getValue("account/bob", Deposit.BALANCE_KEY, ReadMode.CURRENT, TIMEOUT).position();
+            ValueResult bobBalance = client.getValue("account/bob", Deposit.BALANCE_KEY, ReadMode.CURRENT, TIMEOUT);
 
             client.callProcedure("account/alice", Deposit.NAME, Counters.encodeCounter(100), TIMEOUT).requireCommitted();
 
@@ -26,7 +26,7 @@ public final class Main {
             }).requireCommitted();
 
             // The message is applied after the commit, as a change of Bob's group.
-            client.pollChanges("account/bob", bobPosition, TIMEOUT);
+            client.pollChanges("account/bob", bobBalance.position(), bobBalance.historyId(), TIMEOUT);
             printBalance(client, "account/alice");
             printBalance(client, "account/bob");
         }

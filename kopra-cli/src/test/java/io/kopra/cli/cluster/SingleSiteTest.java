@@ -73,9 +73,7 @@ class SingleSiteTest {
 
         assertThat(write.get("outcome").getAsString()).isEqualTo("committed");
         long position = write.get("position").getAsLong();
-        // The positions of a new cluster lie above those of any earlier one.
-        assertThat(Instant.EPOCH.plus(position, ChronoUnit.MICROS))
-                .isCloseTo(Instant.now(), within(1, ChronoUnit.DAYS));
+        assertThat(position).isEqualTo(1);
         assertThat(client.runJson("get", "text", "clé")
                         .requireSuccess()
                         .get("value")
@@ -217,6 +215,18 @@ class SingleSiteTest {
     }
 
     @Test
+void commitsOnAPositionOnlyWithItsHistoryId() {
+String historyId = client.runJson("put", "paired", "k", "1").requireSuccess().get("history_id").getAsString();
+
+client.runJson("put", "paired", "k", "2", "--base-position", 1).requireError(2, "USAGE", "--history-id");
+client.runJson("put", "paired", "k", "2", "--base-position", 1, "--history-id", "xyz").requireError(2, "USAGE", "16 hex digits");
+client.runJson("put", "paired", "k", "2", "--base-position", 1, "--history-id", "0123456789abcdef").requireError(1, "STALE_POSITION");
+JsonObject write = client.runJson("put", "paired", "k", "2", "--base-position", 1, "--history-id", historyId).requireSuccess();
+
+assertThat(client.runJson("watch", "paired", "--after-position", 1, "--history-id", historyId, "--count", 1).requireSuccess().get("history_id")).isEqualTo(write.get("history_id"));
+}
+
+@Test
     void refusesAStalePositionAndDeduplicatesAnId() {
         JsonObject first = client.runJson("put", "once", "k", "1", "--base-position", 0, "--transaction-id", "id-1")
                 .requireSuccess();

@@ -1,5 +1,7 @@
 # Client positions
 
+[History ids](history-ids.md) have replaced this design.
+
 ## Problem
 
 A position was the index of an entry in its group's log, and two events restart that index below values that clients hold.

@@ -1,6 +1,8 @@
 # After a position jump, current reads fail on disks with no free space
 
-Open. Found by an independent model testing position jumps on full file systems.
+Ended in 0.6.0, where [history ids](../history-ids.md) replace position jumps.
+
+Found by an independent model testing position jumps on full file systems.
 
 ## How it showed
 

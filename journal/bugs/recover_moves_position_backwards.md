@@ -1,5 +1,7 @@
 # recover_moves_position_backwards
 
+Ended in 0.6.0, where [history ids](../history-ids.md) replace position jumps.
+
 Found by an independent model testing membership changes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # rollback_jumps_positions_backwards
 
+Ended in 0.6.0, where [history ids](../history-ids.md) replace position jumps.
+
 ## How it showed
 
 An independent model testing the position jumps rebooted a cluster twice after a cold copy, and then restored the copy. The next position was 1.4 × 10^12 below the last one. Every snapshot read

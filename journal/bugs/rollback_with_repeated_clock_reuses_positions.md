@@ -1,6 +1,8 @@
 # rollback_with_repeated_clock_reuses_positions
 
-Open. **Found by** a model that checked the argument in [rollback_jumps_positions_backwards](rollback_jumps_positions_backwards.md), and shown by a unit test. It was not run on real processes.
+Ended in 0.6.0, where [history ids](../history-ids.md) replace position jumps.
+
+**Found by** a model that checked the argument in [rollback_jumps_positions_backwards](rollback_jumps_positions_backwards.md), and shown by a unit test. It was not run on real processes.
 
 **Symptom.** All disks are restored from a copy, and the controller's wall clock has gone back too. New positions can then be those of lost commits, so a write with a lost base position can commit.
 

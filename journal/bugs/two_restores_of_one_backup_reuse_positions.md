@@ -1,5 +1,7 @@
 # two_restores_of_one_backup_reuse_positions
 
+Ended in 0.6.0, where [history ids](../history-ids.md) replace position jumps.
+
 ## How it showed
 
 An independent model testing the operator's tools restored one backup into a new cluster, discarded that, and restored it into another. Both gave their first write the same position.
@@ -24,7 +26,7 @@ A jump that would pass 2^53 is not rounded.
 
 Two targets can still meet if their creation times differ by a multiple of 10^12 microseconds (11.6 days), to within one microsecond for each commit of a group. Both must also jump to the same multiple, as they do if the backup is ahead of their clocks.
 
-This stays open. Neither cluster knows of the other, so a random or hashed offset would only move the collision to other pairs, with the same probability: about one in a million for a group with a million commits.
+This stayed open in 0.5.0. Neither cluster knows of the other, so a random or hashed offset would only move the collision to other pairs, with the same probability: about one in a million for a group with a million commits.
 A fix needs the cluster's id beside each base position. The Java client sends it, and another cluster refuses that client.
 
 **Cost:** such a jump is up to 10^12 longer.

@@ -57,6 +57,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -213,24 +214,35 @@ class BackupRestoreTest {
     }
 
     @Test
-void twoClustersThatRestoreOneBackupSharePositionsButNoHistoryIdOrResetToken() throws IOException {
-commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 1));
-cluster.runBackupCommand(0, "create", file);
-List<ValueResult> reads = new ArrayList<>();
-for (String name : List.of("first", "second")) {
-try (TestCluster newCluster = new TestCluster(directory, name)) {
-newCluster.runBackupCommand(0, "restore", file, "--all");
-for (ValueResult read : reads) {
-assertThatThrownBy(newCluster.getClient().commitWrites("mailbox", read.position(), read.historyId(), Writes.getDefaultInstance(), TIMEOUT)::requireCommitted).hasMessageContaining("STALE_POSITION");
-}
-reads.add(newCluster.getClient().getValue("mailbox", KEY, ReadMode.CURRENT, TIMEOUT));
-}}
+    void twoClustersThatRestoreOneBackupSharePositionsButNoHistoryIdOrResetToken() throws IOException {
+        commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 1));
+        cluster.runBackupCommand(0, "create", file);
+        List<ValueResult> reads = new ArrayList<>();
+        for (String name : List.of("first", "second")) {
+            try (TestCluster newCluster = new TestCluster(directory, name)) {
+                newCluster.runBackupCommand(0, "restore", file, "--all");
+                for (ValueResult read : reads) {
+                    assertThatThrownBy(newCluster
+                                    .getClient()
+                                    .commitWrites(
+                                            "mailbox",
+                                            read.position(),
+                                            read.historyId(),
+                                            Writes.getDefaultInstance(),
+                                            TIMEOUT)::requireCommitted)
+                            .hasMessageContaining("STALE_POSITION");
+                }
+                reads.add(newCluster.getClient().getValue("mailbox", KEY, ReadMode.CURRENT, TIMEOUT));
+            }
+        }
 
-assertThat(reads).map(ValueResult::position).containsOnly(reads.getFirst().position());
-assertThat(reads).map(ValueResult::resetToken).doesNotHaveDuplicates().doesNotContain(0L);
-}
+        assertThat(reads)
+                .map(ValueResult::position)
+                .containsOnly(reads.getFirst().position());
+        assertThat(reads).map(ValueResult::resetToken).doesNotHaveDuplicates().doesNotContain(0L);
+    }
 
-@Test
+    @Test
     void resumedRunSkipsWhatItHasRestored() {
         commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 1));
         cluster.runBackupCommand(0, "create", file);

@@ -2,7 +2,6 @@ package io.kopra.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.within;
 
 import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
@@ -30,8 +29,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -215,18 +212,27 @@ class SingleSiteTest {
     }
 
     @Test
-void commitsOnAPositionOnlyWithItsHistoryId() {
-String historyId = client.runJson("put", "paired", "k", "1").requireSuccess().get("history_id").getAsString();
+    void commitsOnAPositionOnlyWithItsHistoryId() {
+        String historyId = client.runJson("put", "paired", "k", "1")
+                .requireSuccess()
+                .get("history_id")
+                .getAsString();
 
-client.runJson("put", "paired", "k", "2", "--base-position", 1).requireError(2, "USAGE", "--history-id");
-client.runJson("put", "paired", "k", "2", "--base-position", 1, "--history-id", "xyz").requireError(2, "USAGE", "16 hex digits");
-client.runJson("put", "paired", "k", "2", "--base-position", 1, "--history-id", "0123456789abcdef").requireError(1, "STALE_POSITION");
-JsonObject write = client.runJson("put", "paired", "k", "2", "--base-position", 1, "--history-id", historyId).requireSuccess();
+        client.runJson("put", "paired", "k", "2", "--base-position", 1).requireError(2, "USAGE", "--history-id");
+        client.runJson("put", "paired", "k", "2", "--base-position", 1, "--history-id", "xyz")
+                .requireError(2, "USAGE", "16 hex digits");
+        client.runJson("put", "paired", "k", "2", "--base-position", 1, "--history-id", "0123456789abcdef")
+                .requireError(1, "STALE_POSITION");
+        JsonObject write = client.runJson("put", "paired", "k", "2", "--base-position", 1, "--history-id", historyId)
+                .requireSuccess();
 
-assertThat(client.runJson("watch", "paired", "--after-position", 1, "--history-id", historyId, "--count", 1).requireSuccess().get("history_id")).isEqualTo(write.get("history_id"));
-}
+        assertThat(client.runJson("watch", "paired", "--after-position", 1, "--history-id", historyId, "--count", 1)
+                        .requireSuccess()
+                        .get("history_id"))
+                .isEqualTo(write.get("history_id"));
+    }
 
-@Test
+    @Test
     void refusesAStalePositionAndDeduplicatesAnId() {
         JsonObject first = client.runJson("put", "once", "k", "1", "--base-position", 0, "--transaction-id", "id-1")
                 .requireSuccess();

@@ -45,7 +45,7 @@ public final class HistoryChain {
 
     /**
      * Returns the history id of the rows that a recovery installs at {@code logPosition} without an entry. It is not random,
-     * because each joining member computes it alone.
+     * so that members which install the same rows independently agree on it.
      *
      * @param rowsId the history id at which the rows were copied, or {@link HistoryIds#NONE} for no rows
      */

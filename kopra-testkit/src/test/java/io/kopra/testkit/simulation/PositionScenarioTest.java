@@ -72,39 +72,44 @@ class PositionScenarioTest {
     }
 
     /** C keeps old rows, and the witness E has the group's last position, which is a change of its placement. */
-@Test
-void olderRowsHaveANewHistoryIdAtTheLostPosition() {
-script.commitWrite(A);
-script.runFor(LEASE_NANOS);
-Runnable healSite = script.isolateSites(C);
-Runnable healGroup = script.dropMessages(sent -> sent.receiverSite() == C && sent.body().groupId().equals(GROUP_ID));
-commitPlacement("a", "b", "d");
-script.commitWrite(A);
-commitPlacement("b", "a", "d");
-Response lost = readSnapshot(GROUP_ID, A);
-List.of(A, B, D).forEach(site -> script.getMachine(site).getData().wipeDisks().run());
-healSite.run();
-script.runFor(5 * LEASE_NANOS);
-LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(1, 2, 4));
-assertThat(script.changeMembership(C, MembershipChange.newBuilder().setDeclareLost(lostMembers))).isNull();
-script.awaitSettledMembers();
-healGroup.run();
+    @Test
+    void olderRowsHaveANewHistoryIdAtTheLostPosition() {
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        Runnable healSite = script.isolateSites(C);
+        Runnable healGroup = script.dropMessages(
+                sent -> sent.receiverSite() == C && sent.body().groupId().equals(GROUP_ID));
+        commitPlacement("a", "b", "d");
+        script.commitWrite(A);
+        commitPlacement("b", "a", "d");
+        Response lost = readSnapshot(GROUP_ID, A);
+        List.of(A, B, D)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        healSite.run();
+        script.runFor(5 * LEASE_NANOS);
+        LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(1, 2, 4));
+        assertThat(script.changeMembership(C, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
+                .isNull();
+        script.awaitSettledMembers();
+        healGroup.run();
 
-Response snapshot = readSnapshot(GROUP_ID, A);
+        Response snapshot = readSnapshot(GROUP_ID, A);
 
-assertThat(Ledger.decodeCount(snapshot)).isEqualTo(1);
-assertThat(snapshot.getPosition()).isEqualTo(lost.getPosition());
-assertThat(snapshot.getHistoryId()).isNotEqualTo(lost.getHistoryId());
-}
+        assertThat(Ledger.decodeCount(snapshot)).isEqualTo(1);
+        assertThat(snapshot.getPosition()).isEqualTo(lost.getPosition());
+        assertThat(snapshot.getHistoryId()).isNotEqualTo(lost.getHistoryId());
+    }
 
-private void commitPlacement(String... fullSites) {
-CommitRequest.Builder commit = script.testbed.client().createCommit(script.testbed.registry().allocateId());
-commit.getSetPlacementBuilder().setHomeSite(fullSites[0]).addAllFullSites(List.of(fullSites));
-script.awaitSuccesses(List.of(script.execute(A, script.createRequest(GROUP_ID).setCommit(commit).build())));
-script.runFor(5 * LEASE_NANOS);
-}
+    private void commitPlacement(String... fullSites) {
+        CommitRequest.Builder commit =
+                script.testbed.client().createCommit(script.testbed.registry().allocateId());
+        commit.getSetPlacementBuilder().setHomeSite(fullSites[0]).addAllFullSites(List.of(fullSites));
+        script.awaitSuccesses(List.of(script.execute(
+                A, script.createRequest(GROUP_ID).setCommit(commit).build())));
+        script.runFor(5 * LEASE_NANOS);
+    }
 
-@Test
+    @Test
     void recoveryDoesNotAdoptATailThatFollowsAReplacedEntry() {
         Runnable restart = stopLeaderWithTail();
         long position = script.commitWrite(B);

@@ -66,7 +66,7 @@ Taking the answer's own position would forget a commit that was acknowledged mea
 | Older rows take the lost state's id | The checker, in `olderRowsHaveANewHistoryIdAtTheLostPosition`, which was written for it |
 | An entry drops the stored offsets | `HistoryIdTest` |
 | A map of another branch causes no new generation | `MessageGenerationScenarioTest`; [shard generations](shard-generations.md) has the other variants of queues |
-| An emptied group's id depends on the member | Not caught by the recovery scenarios or `MajorityLossSimulationTest`. Probably one member empties the group there, and the others copy it |
+| An emptied group's id depends on the member | Not caught by the recovery scenarios or `MajorityLossSimulationTest`. It is harmless: only one member at a time may empty a group (`ShardCopy.canDeclareRowsLost`), and the others copy its state |
 
 ## On real processes
 

@@ -18,6 +18,7 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 
 ## Positions, transactions and queues
 
+- [History ids instead of position jumps](history-ids.md)
 - [Client positions](client-positions.md)
 - [Shard generations: exactly-once messages after a loss of commits](shard-generations.md)
 - [Queues](queues.md)
@@ -28,6 +29,7 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [Streamed values](streamed-values.md)
 - [Tuple key encoding](tuple-keys.md)
 - [Watch](watch.md)
+- [Who deletes the chunks of a streamed value](streamed-value-references.md)
 
 ## Failure and overload
 
@@ -47,6 +49,8 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [A starting node must not vouch for its own disk](start-up.md)
 - [Detecting an old, empty or corrupt disk](disk-loss.md)
 - [A barrier before `erase-deleted`](erasure-barrier.md)
+- [Branches of the shard map](map-branches.md)
+- [One check for every transition of the shard map](map-transitions.md)
 
 ## Storage
 
@@ -79,6 +83,8 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [Peer connections and TLS](peer-connections.md)
 - [A procedure that kills its node](procedure-isolation.md)
 - [What counts toward a procedure's timeout](procedure-timeout.md)
+- [The lifetime of connections and calls](connection-lifetime.md)
+- [Name resolution](name-resolution.md)
 
 ## Backups
 
@@ -88,11 +94,17 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [The repository's commit protocol](backup-commit-protocol.md)
 - [Which backups `prune` keeps](backup-retention.md)
 - [What S3 does that the test servers did not](backup-s3.md)
+- [Erasing deleted data from a repository](backup-erasure.md)
+- [What an incremental backup may reuse](backup-pack-checks.md)
+- [Which caveats of the backup manual were bugs](backup-caveats.md)
 
 ## Mail
 
 - [The rows of a mailbox](mail-layout.md)
 - [UIDs and change numbers after a restore](mail-resets.md)
+- [Which parts of James the mail server uses](mail-server-on-james.md)
+- [One request for each mail command](mail-server-round-trips.md)
+- [UIDVALIDITY and repeated deliveries across a restore](mail-server-restores.md)
 
 ## Tools, measurements and checks
 

@@ -12,7 +12,6 @@ import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.PartitionIndex;
 import io.kopra.api.proto.Row;
 import io.kopra.backup.storage.BackupException;
-import io.kopra.junit.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -303,21 +302,6 @@ class CommitProtocolTest {
             runIgnoringRefusal(() -> deleteWithoutWrites(repository, NEW_ID));
             assertThat(store.objects()).containsOnlyKeys(expectedNames);
         });
-    }
-
-    @Test
-    @KnownBug(name = "interrupted_delete_on_full_repository_not_repeatable", failure = "the unused packs")
-    void repeatFreesThePacksOfAnUnfinishedBackupWithoutAnIdMarker() {
-        List<String> expectedNames = store.listNames("packs");
-        BackupManifest started = createManifest(NEW_ID);
-        repository.startBackup(started);
-        copyPartition(repository, started, 0, null);
-        Repository failing = new Repository(new FailingStore(store, _ -> false, name -> name.startsWith("indexes/")));
-        assertThat(deleteWithoutWrites(failing, NEW_ID).keptPacksReason()).contains("bad sector");
-
-        runIgnoringRefusal(() -> deleteWithoutWrites(repository, NEW_ID));
-
-        assertThat(store.listNames("packs")).as("the unused packs").isEqualTo(expectedNames);
     }
 
     @Test

@@ -1,6 +1,6 @@
 # repeat_of_writeless_commit_executes_again
 
-Open: the fix was built, and caused a worse bug.
+Fixed in 0.6.0 by [hidden entries](../hidden-entries.md). The first fix, below, caused a worse bug.
 
 **Found by** an independent model testing the clients.
 
@@ -19,4 +19,4 @@ and a caller that repeats only unknown outcomes sees one result. The bug needs a
 Both follow the manual of 0.2.0, which says that such a transaction reports the position that it read. A loop in plain use is worse than the repeat, so the change was undone.
 A record in the leader's memory would take no position, but would not survive an election, which the promise requires.
 
-**Tests.** `EvaluatorTest.repeatsTheFirstOutcomeOfAGeneratedIdWhoseFirstCopyWroteNothing` is expected to fail. No test had noticed what the attempt broke, so `procedureThatWritesNothingTakesNoPosition` is new.
+**Tests.** `EvaluatorTest.repeatsTheFirstOutcomeOfAGeneratedIdWhoseFirstCopyWroteNothing` fails without the fix. No test had noticed what the attempt broke, so `procedureThatWritesNothingTakesNoPosition` is new.

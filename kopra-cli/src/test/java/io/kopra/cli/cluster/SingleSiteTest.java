@@ -1,5 +1,7 @@
 package io.kopra.cli.cluster;
 
+import io.kopra.api.proto.ConditionalWrite;
+import io.kopra.api.ConditionalWriteBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -102,6 +104,31 @@ class SingleSiteTest {
 
             assertThat(refused).isInstanceOf(CommitOutcome.Refused.class);
             assertThat(library.executeCommit("resolved", delayedCopy, timeout)).isEqualTo(refused);
+        }
+    }
+
+    @Test
+    void remembersACommitThatWroteNothingWithoutAPosition() throws IOException {
+        Duration timeout = Duration.ofSeconds(60);
+        Key key = Key.fromText("contact");
+        ConditionalWrite.Builder deletion = new ConditionalWriteBuilder().requireAbsent(key).build().toBuilder();
+        deletion.addElseStepsBuilder().getMutationBuilder().setDelete(key.bytes());
+        ConditionalWrite put = new ConditionalWriteBuilder().putValue(key, key.bytes()).build();
+        try (KopraClient library = new KopraClient(cluster.loadClientConfig("a"))) {
+            CommitOutcome.Committed first = library.commitConditionalWrite("writeless", deletion.build(), timeout).requireCommitted();
+            assertThat(first.position()).isZero();
+            assertThat(client.runText("group", "list", "--prefix=writeless").text()).isBlank();
+            long position = library.commitConditionalWrite("writeless", put, timeout).requireCommitted().position();
+
+            assertThat(library.resolveCommit("writeless", first.transactionId(), timeout)).isEqualTo(first);
+            CommitRequest repeat = CommitRequest.newBuilder().setTransactionId(first.transactionId().bytes()).setConditionalWrite(deletion).build();
+            assertThat(library.executeCommit("writeless", repeat, timeout)).isEqualTo(first);
+
+            assertThat(library.commitConditionalWrite("writeless", ConditionalWrite.getDefaultInstance(), timeout).requireCommitted().position()).isEqualTo(position);
+            library.commitConditionalWrite("writeless", put, timeout).requireCommitted();
+            assertThat(client.runText("watch", "writeless", "--after-position=0", "--count=2").text().lines())
+                    .extracting(line -> Long.valueOf(line.substring(0, line.indexOf('\t'))))
+                    .containsExactly(position, position + 1);
         }
     }
 

@@ -7,7 +7,7 @@ import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.GroupStateOrBuilder;
 
 /**
- * The positions that clients see. A client position is an index in the group's log plus the offsets that data formats
+ * The positions that clients see. A client position is an index in the group's log, less its {@link HiddenEntries}, plus the offsets that data formats
  * 1 to 6 have stored. Those never change, since transaction records and clients hold positions that include them. All are 0
  * in a new cluster (journal/history-ids.md).
  */
@@ -28,9 +28,10 @@ public final class ClientPositions {
 
     /** {@code state} is the state after {@code logPosition}. Position 0 is the empty group under every offset. */
     public static long computePosition(long logPosition, long baseOffset, GroupStateOrBuilder state) {
-        return logPosition == 0
+        return logPosition <= state.getHiddenEntryCount()
                 ? 0
                 : logPosition
+ - state.getHiddenEntryCount()
                         + baseOffset
                         + state.getPositionOffset()
                         + state.getJumpOffset()
@@ -42,7 +43,7 @@ public final class ClientPositions {
             long logPosition, long baseOffset, long shardResetToken, GroupState state) {
         return new ReadVersion(
                 computePosition(logPosition, baseOffset, state),
-                HistoryChain.getHistoryId(logPosition, state),
+                HiddenEntries.getVisibleHistoryId(logPosition, state),
                 shardResetToken ^ state.getResetToken());
     }
 }

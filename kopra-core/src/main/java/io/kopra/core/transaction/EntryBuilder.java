@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import io.kopra.core.model.HiddenEntries;
 import com.google.protobuf.ByteString;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Mutation;
@@ -25,6 +26,9 @@ final class EntryBuilder {
         this.state = context.state().toBuilder()
                 .setHistoryId(context.computeEntryId(call))
                 .clearBallotHash();
+        if (state.hasLastHiddenEntry() && !HiddenEntries.isHidden(context.state())) {
+            state.clearLastHiddenEntry();
+        }
     }
 
     /** Returns the end of the log that this entry follows. */

@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import io.kopra.core.model.HiddenEntries;
 import com.google.protobuf.ByteString;
 import io.kopra.api.ReadVersion;
 import io.kopra.api.RowReader;
@@ -44,8 +45,14 @@ public record EvaluationContext(
         return ClientPositions.computePosition(logPosition, proposer.shardOffset(), state);
     }
 
+    /** Returns the history id that the next entry continues. */
     public long getHistoryId() {
         return HistoryChain.getHistoryId(logPosition, state);
+    }
+
+    /** Returns the history id that clients see with {@link #getClientPosition}. */
+    long getVisibleHistoryId() {
+        return HiddenEntries.getVisibleHistoryId(logPosition, state);
     }
 
     ReadVersion getReadVersion() {
@@ -54,7 +61,7 @@ public record EvaluationContext(
 
     /** Returns a response with the position and history id of the end of the log. */
     Response.Builder createResponse() {
-        return Response.newBuilder().setPosition(getClientPosition()).setHistoryId(getHistoryId());
+        return Response.newBuilder().setPosition(getClientPosition()).setHistoryId(getVisibleHistoryId());
     }
 
     /** Returns the history id of the entry that {@code call} would append. */

@@ -1,5 +1,7 @@
 package io.kopra.core.transaction;
 
+import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.HiddenEntries;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.KopraException;
@@ -202,9 +204,8 @@ public final class Evaluator {
         }
         boolean changesGroup = entry.hasMutations() || (commit.hasSetPlacement() && !response.hasError());
         if (!changesGroup && !mayHaveOtherCopy(commit)) {
-            return new Evaluation.Answer(response.setPosition(context.getClientPosition())
-                    .setHistoryId(context.getHistoryId())
-                    .build());
+            response.setPosition(context.getClientPosition()).setHistoryId(context.getVisibleHistoryId());
+            return finishWithoutWrites(call, response.build(), entry);
         }
         Response recordedResponse = response.setPosition(entry.getPosition())
                 .setHistoryId(entry.getState().getHistoryId())
@@ -218,6 +219,19 @@ public final class Evaluator {
         return entry.getState().getLastDeletion().getPosition() == recordedResponse.getPosition()
                 ? buildDeletion(entry, recordedResponse)
                 : entry.buildAppend(recordedResponse);
+    }
+
+    /**
+     * Ends the first copy of a commit that changes nothing. A repeat of a success must not execute, so that gets a record.
+     * A refusal needs none, and nodes repeat no answered commit of the system group.
+     */
+    private Evaluation finishWithoutWrites(Call call, Response response, EntryBuilder entry) {
+        if (response.hasError() || ShardRecords.isSystemGroup(call.getRequest().getGroupId())) {
+            return new Evaluation.Answer(response);
+        }
+        HiddenEntries.hideEntry(entry.getState(), response.getHistoryId());
+        transactionRecords.recordResponse(call.getRequest().getCommit(), response, entry);
+        return entry.buildAppend(response);
     }
 
     private static boolean lacksHistoryId(CommitRequest commit) {
@@ -313,7 +327,7 @@ public final class Evaluator {
                 ErrorCode.STALE_POSITION,
                 "base_position is " + HistoryIds.formatPosition(commit.getBasePosition(), commit.getHistoryId())
                         + ", but the group is at position "
-                        + HistoryIds.formatPosition(context.getClientPosition(), context.getHistoryId()));
+                        + HistoryIds.formatPosition(context.getClientPosition(), context.getVisibleHistoryId()));
     }
 
     private static Evaluation createAnswer(EvaluationContext context, RequestError error) {

@@ -1,5 +1,6 @@
 package io.kopra.core.watch;
 
+import io.kopra.core.model.HiddenEntries;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
@@ -64,8 +65,12 @@ public final class WatchService {
         history = new ChangeHistory(
                 capacity.watchHistoryBytes(), runtime.environment().random());
         registry = new WatchRegistry(history, Math.max(MIN_WATCH_LIMIT, capacity.maxCachedGroups() / 2));
-        replicaLog.addCommitListener((replica, entry) -> replica.setHistoryOffset(registry.handleCommit(
-                replica.getGroupId(), createLink(replica, entry), replica.getHistoryOffset(), entry.getEffects())));
+        replicaLog.addCommitListener((replica, entry) -> {
+            if (!HiddenEntries.isHidden(entry.getState())) {
+                replica.setHistoryOffset(registry.handleCommit(
+                        replica.getGroupId(), createLink(replica, entry), replica.getHistoryOffset(), entry.getEffects()));
+            }
+        });
     }
 
     /** {@code entry} is at the replica's commit position. */
@@ -75,7 +80,7 @@ public final class WatchService {
         return new EntryLink(
                 localVoter.getClientPosition(replica),
                 HistoryChain.getHistoryId(logPosition, entry.getState()),
-                lacksPreviousId ? HistoryChain.UNKNOWN_ID : entry.getPreviousHistoryId());
+                lacksPreviousId ? HistoryChain.UNKNOWN_ID : HiddenEntries.convertToVisibleId(entry.getPreviousHistoryId(), entry.getState()));
     }
 
     public void serveWatch(Replica replica, VoterSet voters, PendingCall call) {
@@ -139,8 +144,9 @@ public final class WatchService {
             return;
         }
         long offset = position - replica.getCommitPosition();
-        long deletionPosition = offset + replica.getState().getLastDeletion().getLogPosition();
-        if (!request.getIsPositionsOnly() && Math.max(afterPosition, offset) + 1 < deletionPosition) {
+        long firstPosition = offset + replica.getState().getHiddenEntryCount() + 1;
+        long deletionPosition = replica.getState().getLastDeletion().getPosition();
+        if (!request.getIsPositionsOnly() && Math.max(afterPosition + 1, firstPosition) < deletionPosition) {
             call.sendError(ErrorCode.POSITION_TOO_OLD, "The group was deleted at position " + deletionPosition);
             return;
         }
@@ -161,7 +167,7 @@ public final class WatchService {
             onResponse = requireProgress(afterPosition, onResponse);
         }
         WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(
-                offset + 1, position, localVoter.getReadVersion(replica).historyId(), replica.getHistoryOffset());
+                firstPosition, position, localVoter.getReadVersion(replica).historyId(), replica.getHistoryOffset());
         registry.addWatch(replica.getGroupId(), request, logEnd, deadlineNanos, onResponse);
         repairIfBehind(replica);
     }

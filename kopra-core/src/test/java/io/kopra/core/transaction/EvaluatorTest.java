@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import io.kopra.api.HistoryIds;
 import static io.kopra.core.transaction.TestCalls.createCall;
 import static io.kopra.core.transaction.TestCalls.createCommit;
 import static io.kopra.core.transaction.TestCalls.createGroupDelete;
@@ -257,7 +258,6 @@ class EvaluatorTest {
     }
 
     @Test
-    @KnownBug(name = "repeat_of_writeless_commit_executes_again", failure = "the response to the repeat")
     void repeatsTheFirstOutcomeOfAGeneratedIdWhoseFirstCopyWroteNothing() {
         TestGroup group = new TestGroup((transaction, argument) -> {
             if (transaction.getValue(KEY) != null) {
@@ -270,8 +270,10 @@ class EvaluatorTest {
         group.submitCall(createCall(createPut("key", "later")));
 
         assertThat(group.submitCall(createCall(commit.setIsResend(true))))
-                .as("the response to the repeat")
                 .isEqualTo(firstResponse);
+        commit.setWrites(Writes.getDefaultInstance()).setBasePosition(HistoryIds.UNREACHABLE_POSITION);
+        assertThat(group.submitCall(createCall(commit))).isEqualTo(firstResponse);
+        assertThat(group.listUserRows()).containsExactly("key=later");
     }
 
     @Test

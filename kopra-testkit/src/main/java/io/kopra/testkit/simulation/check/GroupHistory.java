@@ -57,13 +57,18 @@ final class GroupHistory {
         return node.parent == null ? GroupVersion.EMPTY : Objects.requireNonNull(versions.get(node));
     }
 
-    /** Returns the position at which the commit or action {@code id} took effect in the history of {@code end}, or 0. */
+    /** Returns the client position at which the commit or action {@code id} took effect in the history of {@code end}, or 0. */
     long findPosition(long id, HistoryNode end) {
         return executionsById.get(id).stream()
                 .filter(node -> node.isPrefixOf(end))
-                .mapToLong(node -> node.position)
+                .mapToLong(HistoryNode::getClientPosition)
                 .findFirst()
                 .orElse(0);
+    }
+
+    /** Returns whether a hidden entry directly after {@code visibleNode} has the record of commit {@code id}. */
+    boolean hasHiddenRecord(long id, HistoryNode visibleNode) {
+        return executionsById.get(id).stream().anyMatch(node -> node.skipHiddenEntries().equals(visibleNode));
     }
 
     /** Returns the deletions of the group that follow {@code node} in any history. */
@@ -188,7 +193,7 @@ final class GroupHistory {
         long id = ActionRegistry.decodeId(commit.getTransactionId());
         recordExecution(node, id);
         requireTrue(
-                !commit.hasBasePosition() || node.position == commit.getBasePosition() + 1,
+                !commit.hasBasePosition() || node.getParent().getClientPosition() == commit.getBasePosition(),
                 "base position",
                 "Commit %d on %s has basePosition=%d and took position %d",
                 id,
@@ -197,13 +202,13 @@ final class GroupHistory {
                 node.position);
         requireTrue(
                 !commit.hasBasePosition()
-                        || commit.getHistoryId() == node.getParent().getHistoryId(),
+                        || commit.getHistoryId() == node.getParent().skipHiddenEntries().getHistoryId(),
                 "lost base",
                 "Commit %d on %s has historyId=%x and follows id %x",
                 id,
                 groupId,
                 commit.getHistoryId(),
-                node.getParent().getHistoryId());
+                node.getParent().skipHiddenEntries().getHistoryId());
         if (commit.hasSetPlacement()) {
             Placement placement = node.state.getPlacement();
             int fullSites = commit.getSetPlacement().getFullSitesList().stream()

@@ -50,6 +50,19 @@ final class HistoryNode {
         return state.getHistoryId();
     }
 
+    long getClientPosition() {
+        return position - state.getHiddenEntryCount();
+    }
+
+    /** Returns the node that clients see in place of this one: its longest prefix that does not end in a hidden entry. */
+    HistoryNode skipHiddenEntries() {
+        HistoryNode node = this;
+        while (node.entry != null && node.getClientPosition() == node.getParent().getClientPosition()) {
+            node = node.getParent();
+        }
+        return node;
+    }
+
     /** Returns whether this node is {@code other} or one of its ancestors. */
     boolean isPrefixOf(HistoryNode other) {
         HistoryNode node = other;

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.check;
 
+import java.util.HashMap;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.kopra.core.proto.Ballot;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistoryTree {
     private final ListMultimap<Long, HistoryNode> nodesByPosition = ArrayListMultimap.create();
+    private final Map<Long, Long> hiddenEntryCountsById = new HashMap<>();
     private final HistoryNode root =
             new HistoryNode(null, 0, null, GroupState.getDefaultInstance(), Ballot.getDefaultInstance(), 0);
     private final Consumer<HistoryNode> onTruncated;
@@ -73,6 +75,14 @@ final class HistoryTree {
 
     void addNode(HistoryNode node) {
         nodesByPosition.put(node.position, node);
+        if (node.equals(node.skipHiddenEntries())) {
+            hiddenEntryCountsById.put(node.getHistoryId(), node.state.getHiddenEntryCount());
+        }
+    }
+
+    /** Returns the log position of the state that a response names. */
+    long computeLogPosition(long clientPosition, long historyId) {
+        return clientPosition + hiddenEntryCountsById.getOrDefault(historyId, 0L);
     }
 
     /** Removes the durable end, which is no longer chosen, and returns it. */

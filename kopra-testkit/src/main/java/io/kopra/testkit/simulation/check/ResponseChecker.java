@@ -70,7 +70,7 @@ final class ResponseChecker {
         if (response.hasError() && !describesState(request, arrival, response, source)) {
             return null;
         }
-        HistoryNode node = consensus.announceState(response.getPosition(), response.getHistoryId(), source);
+        HistoryNode node = consensus.announceState(tree.computeLogPosition(response.getPosition(), response.getHistoryId()), response.getHistoryId(), source);
         if (response.hasError()) {
             checkRefusal(node, request, arrival, response, source);
             return node;
@@ -86,12 +86,12 @@ final class ResponseChecker {
                 "%s on %s succeeded at position %d of a history that was lost before it arrived",
                 source,
                 groupId,
-                node.position);
+                node.getClientPosition());
         return node;
     }
 
     private void checkRead(HistoryNode node, ReadRequest read, Arrival arrival, Response response, String source) {
-        long position = node.position;
+        long position = node.getClientPosition();
         // A read at a minimum position that is lost becomes a current read.
         boolean isFallback = read.getConsistency() == Consistency.AT_LEAST
                 && position < read.getPosition()
@@ -137,10 +137,10 @@ final class ResponseChecker {
         long afterPosition = watch.getAfterPosition();
         List<Change> expectedChanges = new ArrayList<>();
         HistoryNode node = end;
-        for (; node.position > afterPosition; node = node.getParent()) {
+        for (; node.getClientPosition() > afterPosition; node = node.getParent().skipHiddenEntries()) {
             List<Mutation> mutations = history.getVersion(node).mutations();
             Change.Builder change =
-                    Change.newBuilder().setPosition(node.position).setHistoryId(node.getHistoryId());
+                    Change.newBuilder().setPosition(node.getClientPosition()).setHistoryId(node.getHistoryId());
             if (watch.getIsPositionsOnly()) {
                 if (node.equals(end)) {
                     expectedChanges.add(change.build());
@@ -150,7 +150,7 @@ final class ResponseChecker {
             }
         }
         requireTrue(
-                node.position == afterPosition && response.getChangesList().equals(expectedChanges.reversed()),
+                node.getClientPosition() == afterPosition && response.getChangesList().equals(expectedChanges.reversed()),
                 "watch",
                 "%s got %d changes of %s after position %d through %d; expected %d",
                 source,
@@ -184,6 +184,8 @@ final class ResponseChecker {
                 && commit.getConditionalWrite().getStepsCount() == 0
                 && history.findPosition(id, node) == 0) {
             checkCurrent(node, commitFloors.getOrDefault(id, arrival.floor), "commit " + id);
+            requireTrue(history.hasHiddenRecord(id, node), "acknowledged commit",
+                    "Commit %d wrote nothing at position %d of %s, and has no record there", id, position, groupId);
             return;
         }
         requireTrue(
@@ -228,7 +230,7 @@ final class ResponseChecker {
     private boolean describesState(Request request, Arrival arrival, Response response, String source) {
         if (response.getError().getCode() == ErrorCode.INVALID_REQUEST
                 && request.getRead().getConsistency() == Consistency.AT_LEAST
-                && request.getRead().getPosition() > arrival.floor.findVisiblePrefix().position) {
+                && request.getRead().getPosition() > arrival.floor.findVisiblePrefix().getClientPosition()) {
             return false;
         }
         return !request.getCommit().hasResolveDeadLetter()
@@ -245,9 +247,9 @@ final class ResponseChecker {
         boolean isTrue;
         if (response.getError().getCode() == ErrorCode.STALE_POSITION) {
             isTrue = request.hasRead()
-                    ? node.position != request.getRead().getPosition()
+                    ? node.getClientPosition() != request.getRead().getPosition()
                             || node.getHistoryId() != request.getRead().getHistoryId()
-                    : node.position != request.getCommit().getBasePosition()
+                    : node.getClientPosition() != request.getCommit().getBasePosition()
                             || node.getHistoryId() != request.getCommit().getHistoryId();
         } else {
             long id = ActionRegistry.decodeId(request.getCommit().getTransactionId());
@@ -274,12 +276,12 @@ final class ResponseChecker {
 
     private void checkCurrent(HistoryNode node, HistoryNode floor, String source) {
         requireTrue(
-                floor.findVisiblePrefix().isPrefixOf(node),
+                floor.findVisiblePrefix().skipHiddenEntries().isPrefixOf(node),
                 "stale read",
                 "%s read position %d of %s, which lacks the position %d that was committed before it arrived",
                 source,
-                node.position,
+                node.getClientPosition(),
                 groupId,
-                floor.findVisiblePrefix().position);
+                floor.findVisiblePrefix().getClientPosition());
     }
 }

@@ -308,7 +308,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
 
     /** Returns the last position that a majority has durably accepted in one ballot, and that is not lost. */
     public long getChosenPosition(String groupId) {
-        return findChosenEnd(groupId).position;
+        return findChosenEnd(groupId).getClientPosition();
     }
 
     public Placement getChosenPlacement(String groupId) {
@@ -324,7 +324,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                                 && node.state.getIsDeleted() == node.parent.state.getIsDeleted()))) {
             node = node.parent;
         }
-        return node.position;
+        return node.getClientPosition();
     }
 
     /** Returns the position of the commit or message {@code id}, or 0 if it has taken no effect. */

@@ -23,6 +23,15 @@ public final class ProcedureRefusedException extends KopraException {
         super(createRefusal(refusalCode, message));
     }
 
+    private ProcedureRefusedException(RequestError error) {
+        super(error);
+    }
+
+    /** Returns a refusal for a temporary reason, such as a full quota. A later call with the same id executes again. */
+    public static ProcedureRefusedException createRetryable(String refusalCode, String message) {
+        return new ProcedureRefusedException(createRefusal(refusalCode, message).toBuilder().setIsRetryable(true).build());
+    }
+
     private static RequestError createRefusal(String refusalCode, String message) {
         if (!REFUSAL_CODE_PATTERN.matcher(refusalCode).matches()) {
             throw new IllegalArgumentException(

@@ -69,6 +69,11 @@ public final class RetryState {
         if (!newResponse.hasError()) {
             return finishDecided(newResponse);
         }
+        long retryToken = newResponse.getError().getRetryToken();
+        if (retryToken != 0 && request.getCommit().getRetryToken() == 0) {
+            replaceCommit(request.getCommit().toBuilder().setRetryToken(retryToken));
+            return recordFailure(newResponse, 0, Step.BACK_OFF);
+        }
         return switch (newResponse.getError().getCode()) {
             case STALE_POSITION,
                     CONDITION_FAILED,

@@ -133,6 +133,23 @@ class SingleSiteTest {
     }
 
     @Test
+    void executesANamedIdWhoseProcedureWasMissing() throws IOException {
+        Duration timeout = Duration.ofSeconds(60);
+        CommitRequest.Builder commit = CommitRequest.newBuilder().setTransactionId(TransactionId.fromName("delivery").bytes());
+        commit.getProcedureCallBuilder().setName("missing");
+        try (KopraClient library = new KopraClient(cluster.loadClientConfig("a"))) {
+            for (int callIndex = 0; callIndex < 2; callIndex++) {
+                assertThat(library.executeCommit("retryable", commit.build(), timeout)).isInstanceOf(CommitOutcome.Refused.class);
+            }
+
+            commit.setConditionalWrite(new ConditionalWriteBuilder().addLong(Key.fromText("count"), 1).build());
+            CommitOutcome outcome = library.executeCommit("retryable", commit.build(), timeout).requireCommitted();
+
+            assertThat(library.executeCommit("retryable", commit.build(), timeout)).isEqualTo(outcome);
+        }
+    }
+
+    @Test
     void streamsAValueThatOnlyAnUnfilteredWatchReceives() throws IOException {
         Duration timeout = Duration.ofSeconds(60);
         Key key = Key.fromText("attachment");

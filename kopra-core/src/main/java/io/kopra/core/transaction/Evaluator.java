@@ -161,7 +161,17 @@ public final class Evaluator {
         }
         TransactionId id = new TransactionId(commit.getTransactionId());
         Response firstResponse = transactionRecords.findResponse(id, commit.getIsResend(), context);
-        if (firstResponse != null) {
+        if (firstResponse != null && firstResponse.getError().getIsRetryable()) {
+            // The token is the id of the refusal's entry, so no delayed copy has it (journal/retryable-refusals.md).
+            if (commit.getBasePosition() == HistoryIds.UNREACHABLE_POSITION) {
+                // A resolution records the refusal again, which cancels the copies that have the token.
+                refusal = firstResponse.getError();
+            } else if (commit.getRetryToken() != firstResponse.getHistoryId()) {
+                Response.Builder offer = firstResponse.toBuilder();
+                offer.getErrorBuilder().setRetryToken(firstResponse.getHistoryId());
+                return new Evaluation.Answer(offer.build());
+            }
+        } else if (firstResponse != null) {
             boolean isDeletion = commit.hasDeleteGroup()
                     || firstResponse.getPosition()
                             == context.state().getLastDeletion().getPosition();
@@ -242,7 +252,7 @@ public final class Evaluator {
 
     /** Returns whether another copy may still arrive, which must find this copy's outcome instead of executing. */
     private static boolean mayHaveOtherCopy(CommitRequest commit) {
-        return commit.getIsResend() || new TransactionId(commit.getTransactionId()).isNamed();
+        return commit.getIsResend() || commit.getRetryToken() != 0 || new TransactionId(commit.getTransactionId()).isNamed();
     }
 
     private static Evaluation continueDeletion(Call call, EvaluationContext context, Response firstResponse) {

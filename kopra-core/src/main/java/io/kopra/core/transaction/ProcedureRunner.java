@@ -35,7 +35,7 @@ final class ProcedureRunner {
         Procedure procedure = procedures.get(call.getName());
         if (procedure == null) {
             throw new KopraException(
-                    ErrorCode.PROCEDURE_FAILED, "Procedure '" + call.getName() + "' is not installed on the leader");
+                    KopraException.createError(ErrorCode.PROCEDURE_FAILED, "Procedure '" + call.getName() + "' is not installed on the leader").toBuilder().setIsRetryable(true).build());
         }
         FailureRecordingReader rows = new FailureRecordingReader(userRows);
         BufferedTransaction transaction = new BufferedTransaction(groupId, () -> version, rows);

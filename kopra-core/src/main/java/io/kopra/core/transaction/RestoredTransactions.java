@@ -105,7 +105,8 @@ final class RestoredTransactions {
             if (!isRestored) {
                 record = applyUndoPolicy(id, record, backupState);
             }
-            if (record != null) {
+            // A restored record would hide the commit of a later retry.
+            if (record != null && !record.getError().getIsRetryable()) {
                 boolean isErased =
                         chunk.getIsDeleted() || ResultEraser.isErasedByDeletion(record, isRestored, backupState);
                 stageRecord(id, isErased ? ResultEraser.markErased(record) : record, entry);

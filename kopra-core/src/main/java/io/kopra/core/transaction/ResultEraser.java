@@ -72,7 +72,7 @@ final class ResultEraser {
         TransactionRecord.Builder erased = record.toBuilder().clearResult();
         if (record.hasError()) {
             erased.setError(
-                    RequestError.newBuilder().setCodeValue(record.getError().getCodeValue()));
+                    RequestError.newBuilder().setCodeValue(record.getError().getCodeValue()).setIsRetryable(record.getError().getIsRetryable()));
         }
         return erased.build();
     }

@@ -12,3 +12,12 @@ The open part of [own_deletes_exhaust_read_limit](own_deletes_exhaust_read_limit
 each page of puts then fetched the same 1 MB after the range, and a procedure that had worked got `LIMIT_EXCEEDED`. Each of three rules moved the wrong refusal to another loop. A fix probably needs a cursor that merges below the page limit.
 
 **Tests.** `BufferedTransactionTest.fetchesNoDeletedRowAgainBehindARowThatItPuts` and `fetchesNoDeletedRowAgainBehindAnUnchangedRow`, expected to fail.
+
+**Fixed in 0.6.0.** All three rules guessed from the merged page which stored rows could be skipped. `ScanCache` lies below the overlay instead, and remembers
+the ranges that it has fetched with their rows. Those never change, so no write invalidates it, and a scan fetches only the gaps. The read limit is
+charged below it, and so counts each stored row once. `replacedRanges` is gone.
+
+The cache starts at the transaction's first delete, with the page before it. Otherwise a download or an export would keep all that it reads, and every scan of a
+mail procedure would fill a tree. A client's cache is cleared at 64 MiB. A scan still steps over its transaction's earlier deletes in memory.
+
+The two tests now pass. `randomScansAfterADeleteMatchASortedMapAndFetchEachRowOnce` and `scansBetweenRandomWritesMatchASortedMap`, which draws the empty key, compare it with a sorted map.

@@ -19,13 +19,8 @@ public final class BufferedTransaction implements Transaction {
     private final String groupId;
     private final Supplier<ReadVersion> version;
     private final WriteBuffer buffer = new WriteBuffer();
-
-    /** Deletes ranges in which {@link #buffer} replaces every base row, so that scans do not fetch those rows again. */
-    private final WriteBuffer replacedRanges = new WriteBuffer();
-
+    private final ScanCache scanCache;
     private final RowReader rows;
-    private Scan lastScan = Scan.getDefaultInstance();
-    private @Nullable QueryResult lastPage;
     private final List<QueueMessage> messages = new ArrayList<>();
     private long messageBytes;
     private long messageFieldCount;
@@ -41,7 +36,8 @@ public final class BufferedTransaction implements Transaction {
     public BufferedTransaction(String groupId, Supplier<ReadVersion> version, RowReader base) {
         this.groupId = groupId;
         this.version = version;
-        this.rows = buffer.readThrough(new SkippingReader(replacedRanges, base));
+        this.scanCache = new ScanCache(base, buffer);
+        this.rows = buffer.readThrough(scanCache);
     }
 
     @Override
@@ -83,38 +79,7 @@ public final class BufferedTransaction implements Transaction {
     @Override
     public QueryResult scanPage(Scan scan) {
         runValidation(() -> RequestValidator.validateRange(scan.getRange()));
-        if (lastPage != null && !buffer.isEmpty()) {
-            recordReplacedRange(lastPage);
-        }
-        QueryResult page = rows.scanRows(scan);
-        lastScan = scan;
-        lastPage = page;
-        return page;
-    }
-
-    /** Records the range that {@code page} of the last scan covers, up to its first row that is not deleted. */
-    private void recordReplacedRange(QueryResult page) {
-        KeyRange range = lastScan.getRange();
-        for (int index = 0; index < page.getRowsCount(); index++) {
-            ByteString key = page.getRows(index).getKey();
-            boolean isDeleted = buffer.isWritten(key) && rows.getValue(key) == null;
-            if (isDeleted && index < page.getRowsCount() - 1) {
-                continue;
-            }
-            ByteString bound = isDeleted == lastScan.getIsReverse() ? key : KeyRanges.computeSuccessor(key);
-            if (lastScan.getIsReverse()) {
-                range = KeyRanges.createRange(bound, range.getEnd());
-            } else if (bound.isEmpty()) {
-                // No key precedes the empty one, and an empty end means no bound.
-                return;
-            } else {
-                range = KeyRanges.createRange(range.getStart(), bound);
-            }
-            break;
-        }
-        if (!KeyRanges.isEmptyRange(range) && !buffer.findPointMutations(range).isEmpty()) {
-            replacedRanges.applyMutation(Mutations.createDeleteRange(range));
-        }
+        return rows.scanRows(scan);
     }
 
     @Override
@@ -135,6 +100,9 @@ public final class BufferedTransaction implements Transaction {
     public void applyMutation(Mutation mutation) {
         runValidation(() -> RequestValidator.validateMutation(mutation));
         buffer.applyMutation(mutation);
+        if (!mutation.hasPut()) {
+            scanCache.enableCache();
+        }
         checkTotals();
     }
 
@@ -187,24 +155,5 @@ public final class BufferedTransaction implements Transaction {
     private void checkTotals() {
         Limits.checkLimit("The field count of the queued conditional writes", messageFieldCount, Limits.MAX_FIELDS);
         RequestValidator.checkTotals(buffer.getMutationCount(), receiverCount, buffer.getByteCount() + messageBytes);
-    }
-
-    /** Starts each scan after the range of {@code replacedRanges} in which it would begin. */
-    private record SkippingReader(WriteBuffer replacedRanges, RowReader base) implements RowReader {
-        @Override
-        public @Nullable ByteString getValue(ByteString key) {
-            return base.getValue(key);
-        }
-
-        @Override
-        public List<@Nullable ByteString> getValues(List<ByteString> keys) {
-            return base.getValues(keys);
-        }
-
-        @Override
-        public QueryResult scanRows(Scan scan) {
-            Scan remainder = replacedRanges.skipDeletedRange(scan);
-            return remainder == null ? QueryResult.getDefaultInstance() : base.scanRows(remainder);
-        }
     }
 }

@@ -1,5 +1,6 @@
 package io.kopra.api;
 
+import java.util.NavigableMap;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.QueryResult;
@@ -64,6 +65,11 @@ public final class KeyRanges {
         boolean startsLater = compareKeys(first.getStart(), second.getStart()) > 0;
         boolean endsEarlier = !first.getEnd().isEmpty() && isBeforeEnd(first.getEnd(), second.getEnd());
         return createRange((startsLater ? first : second).getStart(), (endsEarlier ? first : second).getEnd());
+    }
+
+    /** Returns a view of the entries of {@code map} in {@code range}, which must not be empty. */
+    static <V> NavigableMap<ByteString, V> selectRange(NavigableMap<ByteString, V> map, KeyRange range) {
+        return range.getEnd().isEmpty() ? map.tailMap(range.getStart(), true) : map.subMap(range.getStart(), true, range.getEnd(), false);
     }
 
     public static boolean isEmptyRange(KeyRange range) {

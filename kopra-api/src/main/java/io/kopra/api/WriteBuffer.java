@@ -75,9 +75,7 @@ public final class WriteBuffer {
 
     /** Returns a view of the puts and deletes in {@code range}, which must not be empty. */
     NavigableMap<ByteString, Mutation> findPointMutations(KeyRange range) {
-        return range.getEnd().isEmpty()
-                ? pointMutations.tailMap(range.getStart(), true)
-                : pointMutations.subMap(range.getStart(), true, range.getEnd(), false);
+        return KeyRanges.selectRange(pointMutations, range);
     }
 
     /** Returns the deleted range that contains {@code key}, or null. */
@@ -85,6 +83,17 @@ public final class WriteBuffer {
     KeyRange findDeletedRange(ByteString key) {
         Map.Entry<ByteString, KeyRange> entry = deletedRanges.floorEntry(key);
         return entry != null && KeyRanges.isBeforeEnd(key, entry.getValue().getEnd()) ? entry.getValue() : null;
+    }
+
+    /** Returns the first deleted range that overlaps {@code range}, which must not be empty, or null. */
+    @Nullable
+    KeyRange findFirstDeletedRange(KeyRange range) {
+        KeyRange containingRange = findDeletedRange(range.getStart());
+        if (containingRange != null) {
+            return containingRange;
+        }
+        Map.Entry<ByteString, KeyRange> entry = KeyRanges.selectRange(deletedRanges, range).firstEntry();
+        return entry == null ? null : entry.getValue();
     }
 
     /** Returns the last deleted range that overlaps {@code range}, or null. */

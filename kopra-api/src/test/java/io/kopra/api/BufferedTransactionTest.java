@@ -1,5 +1,7 @@
 package io.kopra.api;
 
+import java.util.HashSet;
+import java.util.NavigableMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -164,7 +166,6 @@ class BufferedTransactionTest {
     }
 
     @Test
-    @KnownBug(name = "own_deletes_exhaust_read_limit", failure = "the count of fetched rows")
     void fetchesNoDeletedRowAgainBehindARowThatItPuts() {
         List<Row> fetchedRows = new ArrayList<>();
         BufferedTransaction purge = createTransactionOnThousandRows(fetchedRows);
@@ -181,7 +182,6 @@ class BufferedTransactionTest {
     }
 
     @Test
-    @KnownBug(name = "own_deletes_exhaust_read_limit", failure = "the count of fetched rows")
     void fetchesNoDeletedRowAgainBehindAnUnchangedRow() {
         List<Row> fetchedRows = new ArrayList<>();
         BufferedTransaction purge = createTransactionOnThousandRows(fetchedRows);
@@ -209,6 +209,45 @@ class BufferedTransactionTest {
         rewrite.scanPage(Scan.newBuilder().setLimit(100).build());
 
         assertThat(fetchedRows.size()).isEqualTo(100);
+    }
+
+    @Test
+    void randomScansAfterADeleteMatchASortedMapAndFetchEachRowOnce() {
+        Random random = new Random(2);
+        for (int trialIndex = 0; trialIndex < 100; trialIndex++) {
+            List<Row> fetchedRows = new ArrayList<>();
+            BufferedTransaction actual = createTransactionOnThousandRows(fetchedRows);
+            TreeMap<ByteString, Row> model = new TreeMap<>(KeyRanges.KEY_ORDER);
+            for (int index = 0; index < 1_000; index++) {
+                ByteString key = KEY.appendElements(index).bytes();
+                model.put(key, Mutations.createRow(key, ByteString.EMPTY));
+            }
+            actual.deleteRow(KEY);
+            for (int stepIndex = 0; stepIndex < 100; stepIndex++) {
+                int startIndex = random.nextInt(1_000);
+                KeyRange range = KeyRanges.createRange(
+                        random.nextInt(4) == 0 ? ByteString.EMPTY : KEY.appendElements(startIndex).bytes(),
+                        random.nextInt(4) == 0 ? ByteString.EMPTY : KEY.appendElements(startIndex + random.nextInt(1, 200)).bytes());
+                Scan scan = Scan.newBuilder().setRange(range).setLimit(random.nextInt(1, 40)).setIsReverse(random.nextBoolean()).build();
+                NavigableMap<ByteString, Row> expectedRows = KeyRanges.selectRange(model, range);
+
+                QueryResult page = actual.scanPage(scan);
+
+                assertThat(page.getRowsList()).isEqualTo((scan.getIsReverse() ? expectedRows.descendingMap() : expectedRows).values().stream().limit(scan.getLimit()).toList());
+                assertThat(page.getHasMore()).isEqualTo(page.getRowsCount() == scan.getLimit());
+                for (Row row : page.getRowsList()) {
+                    int kind = random.nextInt(6);
+                    if (kind < 3) {
+                        actual.applyMutation(kind == 0 ? Mutations.createDeleteRange(KeyRanges.createPrefixRange(row.getKey())) : Mutations.createDelete(row.getKey()));
+                        model.remove(row.getKey());
+                    }
+                }
+                Mutation put = Mutations.createPut(KEY.appendElements(startIndex).bytes(), KEY.bytes());
+                actual.applyMutation(put);
+                model.put(put.getPut().getKey(), put.getPut());
+            }
+            assertThat(new HashSet<>(fetchedRows)).hasSameSizeAs(fetchedRows);
+        }
     }
 
     private static BufferedTransaction createTransactionOnThousandRows(List<Row> fetchedRows) {

@@ -1,11 +1,11 @@
 package io.kopra.api;
 
-import java.util.NavigableMap;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Scan;
 import java.util.Comparator;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /** The order of encoded keys, and operations on their half-open ranges. An empty end is the end of the group. */
@@ -69,7 +69,9 @@ public final class KeyRanges {
 
     /** Returns a view of the entries of {@code map} in {@code range}, which must not be empty. */
     static <V> NavigableMap<ByteString, V> selectRange(NavigableMap<ByteString, V> map, KeyRange range) {
-        return range.getEnd().isEmpty() ? map.tailMap(range.getStart(), true) : map.subMap(range.getStart(), true, range.getEnd(), false);
+        return range.getEnd().isEmpty()
+                ? map.tailMap(range.getStart(), true)
+                : map.subMap(range.getStart(), true, range.getEnd(), false);
     }
 
     public static boolean isEmptyRange(KeyRange range) {

@@ -67,6 +67,9 @@ public final class Limits {
 
     private static final int DEFAULT_TIMEOUT_MILLIS = 10_000;
 
+    /** The longest time for which a group's other writes wait for the rerun of a stale optimistic transaction. */
+    public static final Duration MAX_RESERVATION = Duration.ofSeconds(3);
+
     private Limits() {}
 
     /** Returns the request's {@code timeout_millis}, or the default if that is 0. */

@@ -29,7 +29,9 @@ public final class ProcedureRefusedException extends KopraException {
 
     /** Returns a refusal for a temporary reason, such as a full quota. A later call with the same id executes again. */
     public static ProcedureRefusedException createRetryable(String refusalCode, String message) {
-        return new ProcedureRefusedException(createRefusal(refusalCode, message).toBuilder().setIsRetryable(true).build());
+        return new ProcedureRefusedException(createRefusal(refusalCode, message).toBuilder()
+                .setIsRetryable(true)
+                .build());
     }
 
     private static RequestError createRefusal(String refusalCode, String message) {

@@ -77,18 +77,24 @@ final class ScanCache implements RowReader {
         int fetchLimit = PageBuilder.computeRowLimit(scan);
         for (Scan remainder = scan; remainder != null; ) {
             KeyRange range = remainder.getRange();
-            KeyRange nearest = scan.getIsReverse() ? fetchedRanges.findLastDeletedRange(range) : fetchedRanges.findFirstDeletedRange(range);
+            KeyRange nearest = scan.getIsReverse()
+                    ? fetchedRanges.findLastDeletedRange(range)
+                    : fetchedRanges.findFirstDeletedRange(range);
             KeyRange gap = range;
             if (nearest != null) {
                 KeyRange fetched = KeyRanges.intersectRanges(range, nearest);
-                if (scan.getIsReverse() ? fetched.getEnd().equals(range.getEnd()) : fetched.getStart().equals(range.getStart())) {
+                if (scan.getIsReverse()
+                        ? fetched.getEnd().equals(range.getEnd())
+                        : fetched.getStart().equals(range.getStart())) {
                     if (!copyRows(fetched, scan.getIsReverse(), page)) {
                         break;
                     }
                     remainder = fetchedRanges.skipDeletedRange(remainder);
                     continue;
                 }
-                gap = scan.getIsReverse() ? KeyRanges.createRange(fetched.getEnd(), range.getEnd()) : KeyRanges.createRange(range.getStart(), fetched.getStart());
+                gap = scan.getIsReverse()
+                        ? KeyRanges.createRange(fetched.getEnd(), range.getEnd())
+                        : KeyRanges.createRange(range.getStart(), fetched.getStart());
             }
             Scan fetch = scan.toBuilder().setRange(gap).setLimit(fetchLimit).build();
             addPage(fetch, base.scanRows(fetch));
@@ -100,7 +106,9 @@ final class ScanCache implements RowReader {
     /** Returns whether {@code page} has capacity for another row. */
     private boolean copyRows(KeyRange range, boolean isReverse, PageBuilder page) {
         NavigableMap<ByteString, Row> rows = KeyRanges.selectRange(fetchedRows, range);
-        for (Iterator<Row> iterator = (isReverse ? rows.descendingMap() : rows).values().iterator(); iterator.hasNext(); ) {
+        for (Iterator<Row> iterator =
+                        (isReverse ? rows.descendingMap() : rows).values().iterator();
+                iterator.hasNext(); ) {
             Row row = iterator.next();
             Mutation mutation = writes.findPointMutation(row.getKey());
             if (mutation != null && mutation.hasDelete()) {
@@ -118,12 +126,15 @@ final class ScanCache implements RowReader {
         if (nextScan != null) {
             range = scan.getIsReverse()
                     ? KeyRanges.createRange(nextScan.getRange().getEnd(), range.getEnd())
-                    : KeyRanges.createRange(range.getStart(), nextScan.getRange().getStart());
+                    : KeyRanges.createRange(
+                            range.getStart(), nextScan.getRange().getStart());
         }
         fetchedRanges.applyMutation(Mutations.createDeleteRange(range));
         for (Row row : page.getRowsList()) {
             fetchedRows.put(row.getKey(), row);
-            fetchedBytes += Limits.ROW_OVERHEAD_BYTES + row.getKey().size() + row.getValue().size();
+            fetchedBytes += Limits.ROW_OVERHEAD_BYTES
+                    + row.getKey().size()
+                    + row.getValue().size();
         }
     }
 }

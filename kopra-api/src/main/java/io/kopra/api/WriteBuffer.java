@@ -92,7 +92,8 @@ public final class WriteBuffer {
         if (containingRange != null) {
             return containingRange;
         }
-        Map.Entry<ByteString, KeyRange> entry = KeyRanges.selectRange(deletedRanges, range).firstEntry();
+        Map.Entry<ByteString, KeyRange> entry =
+                KeyRanges.selectRange(deletedRanges, range).firstEntry();
         return entry == null ? null : entry.getValue();
     }
 

@@ -1,7 +1,5 @@
 package io.kopra.api;
 
-import java.util.HashSet;
-import java.util.NavigableMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,9 +11,10 @@ import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.TemplatePart;
-import io.kopra.junit.KnownBug;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -226,23 +225,38 @@ class BufferedTransactionTest {
             for (int stepIndex = 0; stepIndex < 100; stepIndex++) {
                 int startIndex = random.nextInt(1_000);
                 KeyRange range = KeyRanges.createRange(
-                        random.nextInt(4) == 0 ? ByteString.EMPTY : KEY.appendElements(startIndex).bytes(),
-                        random.nextInt(4) == 0 ? ByteString.EMPTY : KEY.appendElements(startIndex + random.nextInt(1, 200)).bytes());
-                Scan scan = Scan.newBuilder().setRange(range).setLimit(random.nextInt(1, 40)).setIsReverse(random.nextBoolean()).build();
+                        random.nextInt(4) == 0
+                                ? ByteString.EMPTY
+                                : KEY.appendElements(startIndex).bytes(),
+                        random.nextInt(4) == 0
+                                ? ByteString.EMPTY
+                                : KEY.appendElements(startIndex + random.nextInt(1, 200))
+                                        .bytes());
+                Scan scan = Scan.newBuilder()
+                        .setRange(range)
+                        .setLimit(random.nextInt(1, 40))
+                        .setIsReverse(random.nextBoolean())
+                        .build();
                 NavigableMap<ByteString, Row> expectedRows = KeyRanges.selectRange(model, range);
 
                 QueryResult page = actual.scanPage(scan);
 
-                assertThat(page.getRowsList()).isEqualTo((scan.getIsReverse() ? expectedRows.descendingMap() : expectedRows).values().stream().limit(scan.getLimit()).toList());
+                assertThat(page.getRowsList())
+                        .isEqualTo((scan.getIsReverse() ? expectedRows.descendingMap() : expectedRows)
+                                .values().stream().limit(scan.getLimit()).toList());
                 assertThat(page.getHasMore()).isEqualTo(page.getRowsCount() == scan.getLimit());
                 for (Row row : page.getRowsList()) {
                     int kind = random.nextInt(6);
                     if (kind < 3) {
-                        actual.applyMutation(kind == 0 ? Mutations.createDeleteRange(KeyRanges.createPrefixRange(row.getKey())) : Mutations.createDelete(row.getKey()));
+                        actual.applyMutation(
+                                kind == 0
+                                        ? Mutations.createDeleteRange(KeyRanges.createPrefixRange(row.getKey()))
+                                        : Mutations.createDelete(row.getKey()));
                         model.remove(row.getKey());
                     }
                 }
-                Mutation put = Mutations.createPut(KEY.appendElements(startIndex).bytes(), KEY.bytes());
+                Mutation put =
+                        Mutations.createPut(KEY.appendElements(startIndex).bytes(), KEY.bytes());
                 actual.applyMutation(put);
                 model.put(put.getPut().getKey(), put.getPut());
             }

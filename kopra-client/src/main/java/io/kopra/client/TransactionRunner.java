@@ -3,6 +3,7 @@ package io.kopra.client;
 import com.google.protobuf.ByteString;
 import io.kopra.api.BufferedTransaction;
 import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
 import io.kopra.api.ReadTransaction;
 import io.kopra.api.ReadVersion;
 import io.kopra.api.Transaction;
@@ -83,6 +84,7 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
 
     private <T> TransactionResult<T> runOnce(
             Deadline deadline, Function<Transaction, ? extends @Nullable T> function, long turnId, boolean isRerun) {
+        long startNanos = System.nanoTime();
         RemoteReader reader = new RemoteReader(ReadRequest.getDefaultInstance(), read -> executeRead(read, deadline));
         BufferedTransaction transaction = new BufferedTransaction(groupId, reader::getVersion, reader);
         T value = null;
@@ -107,7 +109,8 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
             boolean needsTurn = isRerun
                     && deadline.canAwaitTurn(System.nanoTime())
                     && readFailure.getError().getCode() == ErrorCode.STALE_POSITION;
-            return createRefusal(needsTurn ? awaitTurn(reader.getVersion(), readFailure, deadline) : readFailure);
+            return createRefusal(
+                    needsTurn ? awaitTurn(reader.getVersion(), readFailure, startNanos, deadline) : readFailure);
         }
         if (!transaction.hasWrites()) {
             return new TransactionResult<>(
@@ -126,6 +129,7 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
             commit.setBasePosition(reader.getVersion().position())
                     .setHistoryId(reader.getVersion().historyId())
                     .setRequestsTurn(requestsTurn)
+                    .setReservationMillis(computeReservationMillis(startNanos))
                     .setTurnId(turnId);
         }
         CommitOutcome outcome =
@@ -137,15 +141,22 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
      * On a busy group, a function with several reads may never reach its commit, where turns are given. An empty commit
      * on the stale position cannot succeed, and joins the queue for a turn.
      */
-    private Response awaitTurn(ReadVersion staleVersion, Response readFailure, Deadline deadline) {
+    private Response awaitTurn(ReadVersion staleVersion, Response readFailure, long startNanos, Deadline deadline) {
         CommitRequest.Builder commit = CommitRequest.newBuilder()
                 .setWrites(Writes.getDefaultInstance())
                 .setBasePosition(staleVersion.position())
                 .setHistoryId(staleVersion.historyId())
-                .setRequestsTurn(true);
+                .setRequestsTurn(true)
+                .setReservationMillis(computeReservationMillis(startNanos));
         Response response =
                 executeRequest(Requests.createCommit(groupId, commit), deadline).getResponse();
         return response.getError().getCode() == ErrorCode.STALE_POSITION ? response : readFailure;
+    }
+
+    /** Returns twice the duration of the run that began at {@code startNanos}, or 0 if no reservation could cover a rerun. */
+    private static int computeReservationMillis(long startNanos) {
+        long runMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
+        return runMillis < Limits.MAX_RESERVATION.toMillis() ? (int) (2 * runMillis) : 0;
     }
 
     private static boolean isInvalidInput(ErrorCode code) {

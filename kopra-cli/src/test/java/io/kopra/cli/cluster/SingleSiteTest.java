@@ -1,18 +1,19 @@
 package io.kopra.cli.cluster;
 
-import io.kopra.api.proto.ConditionalWrite;
-import io.kopra.api.ConditionalWriteBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
+import io.kopra.api.ConditionalWriteBuilder;
 import io.kopra.api.Key;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
 import io.kopra.api.StreamedValue;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Writes;
 import io.kopra.cli.Cli;
@@ -33,7 +34,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -113,20 +116,34 @@ class SingleSiteTest {
         Key key = Key.fromText("contact");
         ConditionalWrite.Builder deletion = new ConditionalWriteBuilder().requireAbsent(key).build().toBuilder();
         deletion.addElseStepsBuilder().getMutationBuilder().setDelete(key.bytes());
-        ConditionalWrite put = new ConditionalWriteBuilder().putValue(key, key.bytes()).build();
+        ConditionalWrite put =
+                new ConditionalWriteBuilder().putValue(key, key.bytes()).build();
         try (KopraClient library = new KopraClient(cluster.loadClientConfig("a"))) {
-            CommitOutcome.Committed first = library.commitConditionalWrite("writeless", deletion.build(), timeout).requireCommitted();
+            CommitOutcome.Committed first = library.commitConditionalWrite("writeless", deletion.build(), timeout)
+                    .requireCommitted();
             assertThat(first.position()).isZero();
-            assertThat(client.runText("group", "list", "--prefix=writeless").text()).isBlank();
-            long position = library.commitConditionalWrite("writeless", put, timeout).requireCommitted().position();
+            assertThat(client.runText("group", "list", "--prefix=writeless").text())
+                    .isBlank();
+            long position = library.commitConditionalWrite("writeless", put, timeout)
+                    .requireCommitted()
+                    .position();
 
-            assertThat(library.resolveCommit("writeless", first.transactionId(), timeout)).isEqualTo(first);
-            CommitRequest repeat = CommitRequest.newBuilder().setTransactionId(first.transactionId().bytes()).setConditionalWrite(deletion).build();
+            assertThat(library.resolveCommit("writeless", first.transactionId(), timeout))
+                    .isEqualTo(first);
+            CommitRequest repeat = CommitRequest.newBuilder()
+                    .setTransactionId(first.transactionId().bytes())
+                    .setConditionalWrite(deletion)
+                    .build();
             assertThat(library.executeCommit("writeless", repeat, timeout)).isEqualTo(first);
 
-            assertThat(library.commitConditionalWrite("writeless", ConditionalWrite.getDefaultInstance(), timeout).requireCommitted().position()).isEqualTo(position);
+            assertThat(library.commitConditionalWrite("writeless", ConditionalWrite.getDefaultInstance(), timeout)
+                            .requireCommitted()
+                            .position())
+                    .isEqualTo(position);
             library.commitConditionalWrite("writeless", put, timeout).requireCommitted();
-            assertThat(client.runText("watch", "writeless", "--after-position=0", "--count=2").text().lines())
+            assertThat(client.runText("watch", "writeless", "--after-position=0", "--count=2")
+                            .text()
+                            .lines())
                     .extracting(line -> Long.valueOf(line.substring(0, line.indexOf('\t'))))
                     .containsExactly(position, position + 1);
         }
@@ -135,17 +152,50 @@ class SingleSiteTest {
     @Test
     void executesANamedIdWhoseProcedureWasMissing() throws IOException {
         Duration timeout = Duration.ofSeconds(60);
-        CommitRequest.Builder commit = CommitRequest.newBuilder().setTransactionId(TransactionId.fromName("delivery").bytes());
+        CommitRequest.Builder commit = CommitRequest.newBuilder()
+                .setTransactionId(TransactionId.fromName("delivery").bytes());
         commit.getProcedureCallBuilder().setName("missing");
         try (KopraClient library = new KopraClient(cluster.loadClientConfig("a"))) {
             for (int callIndex = 0; callIndex < 2; callIndex++) {
-                assertThat(library.executeCommit("retryable", commit.build(), timeout)).isInstanceOf(CommitOutcome.Refused.class);
+                assertThat(library.executeCommit("retryable", commit.build(), timeout))
+                        .isInstanceOf(CommitOutcome.Refused.class);
             }
 
-            commit.setConditionalWrite(new ConditionalWriteBuilder().addLong(Key.fromText("count"), 1).build());
-            CommitOutcome outcome = library.executeCommit("retryable", commit.build(), timeout).requireCommitted();
+            commit.setConditionalWrite(new ConditionalWriteBuilder()
+                    .addLong(Key.fromText("count"), 1)
+                    .build());
+            CommitOutcome outcome =
+                    library.executeCommit("retryable", commit.build(), timeout).requireCommitted();
 
-            assertThat(library.executeCommit("retryable", commit.build(), timeout)).isEqualTo(outcome);
+            assertThat(library.executeCommit("retryable", commit.build(), timeout))
+                    .isEqualTo(outcome);
+        }
+    }
+
+    @Test
+    void slowTransactionCommitsBesideASequentialWriter() throws IOException {
+        Duration timeout = Duration.ofSeconds(20);
+        Key key = Key.fromText("count");
+        ConditionalWrite increment =
+                new ConditionalWriteBuilder().addLong(key, 1).build();
+        AtomicBoolean isFinished = new AtomicBoolean();
+        try (KopraClient library = new KopraClient(cluster.loadClientConfig("a"))) {
+            CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
+                while (!isFinished.get()) {
+                    library.commitConditionalWrite("slow", increment, timeout).requireCommitted();
+                }
+            });
+
+            CommitOutcome outcome = library.runTransaction("slow", timeout, transaction -> {
+                for (int index = 0; index < 2; index++) {
+                    transaction.addLong(Key.fromElements(index), 1);
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+                }
+            });
+
+            isFinished.set(true);
+            writer.join();
+            assertThat(outcome).isInstanceOf(CommitOutcome.Committed.class);
         }
     }
 

@@ -31,7 +31,7 @@ public final class ClientPositions {
         return logPosition <= state.getHiddenEntryCount()
                 ? 0
                 : logPosition
- - state.getHiddenEntryCount()
+                        - state.getHiddenEntryCount()
                         + baseOffset
                         + state.getPositionOffset()
                         + state.getJumpOffset()

@@ -14,8 +14,9 @@ public final class HiddenEntries {
     /** Hides the entry whose state is {@code state}. {@code visibleHistoryId} is what clients see before that entry. */
     public static void hideEntry(GroupState.Builder state, long visibleHistoryId) {
         state.setHiddenEntryCount(state.getHiddenEntryCount() + 1)
-                .setLastHiddenEntry(
-                        HiddenEntry.newBuilder().setHistoryId(state.getHistoryId()).setVisibleHistoryId(visibleHistoryId));
+                .setLastHiddenEntry(HiddenEntry.newBuilder()
+                        .setHistoryId(state.getHistoryId())
+                        .setVisibleHistoryId(visibleHistoryId));
     }
 
     /** Returns whether the entry that led to {@code state} is hidden. */

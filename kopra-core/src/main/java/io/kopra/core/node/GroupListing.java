@@ -99,7 +99,9 @@ record GroupListing(NodeRuntime runtime, Topology topology, ReplicaCache replica
                     ? state.getDeadLetterCount() > 0
                     : request.getIncludesDeleted() || !state.getIsDeleted();
             // A group with only a promise here may have an entry at a voter that is unreachable.
-            if ((header.getLastPosition() > state.getHiddenEntryCount() || request.getOnlyWithBeforeImages() || request.hasShards())
+            if ((header.getLastPosition() > state.getHiddenEntryCount()
+                            || request.getOnlyWithBeforeImages()
+                            || request.hasShards())
                     && isSelected
                     && (!request.getOnlyWithStagedRows() || state.getStagingStartPosition() != 0)
                     && (!request.getOnlyWithBeforeImages() || state.getCut().getHasSavedRows())) {

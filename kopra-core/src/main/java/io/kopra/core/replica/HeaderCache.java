@@ -1,11 +1,10 @@
 package io.kopra.core.replica;
 
-import io.kopra.core.model.HiddenEntries;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.kopra.core.environment.CacheLines;
 import io.kopra.core.model.ClientPositions;
-import io.kopra.core.model.HistoryChain;
+import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupHeader;
@@ -203,7 +202,9 @@ final class HeaderCache {
                 | (replica.getState().getResetToken() == 0 ? 0 : RESET_TOKEN_FLAG);
         ByteBuffer.wrap(content)
                 .putLong(POSITION_FIELD, position)
-                .putLong(HISTORY_ID_FIELD, HiddenEntries.getVisibleHistoryId(replica.getCommitPosition(), replica.getState()))
+                .putLong(
+                        HISTORY_ID_FIELD,
+                        HiddenEntries.getVisibleHistoryId(replica.getCommitPosition(), replica.getState()))
                 .putInt(PLACEMENT_FIELD, Placements.encodeSites(replica.getPlacement()))
                 .put(BALLOT_SITE_FIELD, (byte) replica.getPromisedBallot().getSite())
                 .put(FLAGS_FIELD, (byte) flags)

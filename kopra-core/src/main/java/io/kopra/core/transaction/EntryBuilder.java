@@ -1,12 +1,12 @@
 package io.kopra.core.transaction;
 
-import io.kopra.core.model.HiddenEntries;
 import com.google.protobuf.ByteString;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Response;
 import io.kopra.core.execution.LargeJobException;
 import io.kopra.core.model.ClientPositions;
+import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.MessageSequence;

@@ -1,11 +1,11 @@
 package io.kopra.core.transaction;
 
-import io.kopra.core.model.HiddenEntries;
 import com.google.protobuf.ByteString;
 import io.kopra.api.ReadVersion;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Response;
 import io.kopra.core.model.ClientPositions;
+import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.model.HistoryChain;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Delivery;

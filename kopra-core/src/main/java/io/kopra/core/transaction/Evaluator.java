@@ -1,7 +1,5 @@
 package io.kopra.core.transaction;
 
-import io.kopra.core.model.ShardRecords;
-import io.kopra.core.model.HiddenEntries;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.KopraException;
@@ -16,7 +14,9 @@ import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Step;
 import io.kopra.api.proto.Writes;
+import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.model.NodeSettings;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Delivery;
@@ -252,7 +252,9 @@ public final class Evaluator {
 
     /** Returns whether another copy may still arrive, which must find this copy's outcome instead of executing. */
     private static boolean mayHaveOtherCopy(CommitRequest commit) {
-        return commit.getIsResend() || commit.getRetryToken() != 0 || new TransactionId(commit.getTransactionId()).isNamed();
+        return commit.getIsResend()
+                || commit.getRetryToken() != 0
+                || new TransactionId(commit.getTransactionId()).isNamed();
     }
 
     private static Evaluation continueDeletion(Call call, EvaluationContext context, Response firstResponse) {

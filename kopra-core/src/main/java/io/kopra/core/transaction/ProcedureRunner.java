@@ -34,8 +34,12 @@ final class ProcedureRunner {
             ProcedureCall call, String groupId, ReadVersion version, RowReader userRows, CallControl control) {
         Procedure procedure = procedures.get(call.getName());
         if (procedure == null) {
-            throw new KopraException(
-                    KopraException.createError(ErrorCode.PROCEDURE_FAILED, "Procedure '" + call.getName() + "' is not installed on the leader").toBuilder().setIsRetryable(true).build());
+            throw new KopraException(KopraException.createError(
+                            ErrorCode.PROCEDURE_FAILED,
+                            "Procedure '" + call.getName() + "' is not installed on the leader")
+                    .toBuilder()
+                    .setIsRetryable(true)
+                    .build());
         }
         FailureRecordingReader rows = new FailureRecordingReader(userRows);
         BufferedTransaction transaction = new BufferedTransaction(groupId, () -> version, rows);

@@ -71,8 +71,9 @@ final class ResultEraser {
     private static TransactionRecord eraseRecord(TransactionRecord record) {
         TransactionRecord.Builder erased = record.toBuilder().clearResult();
         if (record.hasError()) {
-            erased.setError(
-                    RequestError.newBuilder().setCodeValue(record.getError().getCodeValue()).setIsRetryable(record.getError().getIsRetryable()));
+            erased.setError(RequestError.newBuilder()
+                    .setCodeValue(record.getError().getCodeValue())
+                    .setIsRetryable(record.getError().getIsRetryable()));
         }
         return erased.build();
     }

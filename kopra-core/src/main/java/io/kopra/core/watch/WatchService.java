@@ -1,6 +1,5 @@
 package io.kopra.core.watch;
 
-import io.kopra.core.model.HiddenEntries;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
@@ -9,6 +8,7 @@ import io.kopra.core.catchup.Repairer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
+import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.Placements;
@@ -68,7 +68,10 @@ public final class WatchService {
         replicaLog.addCommitListener((replica, entry) -> {
             if (!HiddenEntries.isHidden(entry.getState())) {
                 replica.setHistoryOffset(registry.handleCommit(
-                        replica.getGroupId(), createLink(replica, entry), replica.getHistoryOffset(), entry.getEffects()));
+                        replica.getGroupId(),
+                        createLink(replica, entry),
+                        replica.getHistoryOffset(),
+                        entry.getEffects()));
             }
         });
     }
@@ -80,7 +83,9 @@ public final class WatchService {
         return new EntryLink(
                 localVoter.getClientPosition(replica),
                 HistoryChain.getHistoryId(logPosition, entry.getState()),
-                lacksPreviousId ? HistoryChain.UNKNOWN_ID : HiddenEntries.convertToVisibleId(entry.getPreviousHistoryId(), entry.getState()));
+                lacksPreviousId
+                        ? HistoryChain.UNKNOWN_ID
+                        : HiddenEntries.convertToVisibleId(entry.getPreviousHistoryId(), entry.getState()));
     }
 
     public void serveWatch(Replica replica, VoterSet voters, PendingCall call) {

@@ -1,5 +1,6 @@
 package io.kopra.core.write;
 
+import io.kopra.api.Limits;
 import io.kopra.api.ReadVersion;
 import io.kopra.api.proto.Response;
 import io.kopra.core.cluster.VoterSet;
@@ -40,6 +41,9 @@ final class CommitReservationQueue {
     private long pauseStartNanos;
     private long nextTurnNanos;
     private boolean hasOtherWrites;
+
+    /** When the turn would end without {@code reservation_millis}. Writes that wait beyond it then get equal time. */
+    private long defaultEndNanos;
 
     CommitReservationQueue(NodeRuntime runtime, LocalVoter localVoter) {
         this.runtime = runtime;
@@ -93,6 +97,7 @@ final class CommitReservationQueue {
      */
     boolean advanceTurns(Replica replica, VoterSet voters, boolean hasWaitingWrites) {
         long nowNanos = runtime.getNowNanos();
+        hasOtherWrites |= turnId != 0 && hasWaitingWrites && defaultEndNanos < Math.min(nowNanos, turnEndNanos);
         if (turnId != 0 && nowNanos >= turnEndNanos) {
             finishTurn();
         }
@@ -138,6 +143,15 @@ final class CommitReservationQueue {
                 TURN_ROUND_TRIPS * roundTripNanos + intervals.getTickNanos() / 2, intervals.getAcceptTimeoutNanos());
     }
 
+    /** A client that dies after its refusal delays the group's other writes by at most this. */
+    private long computeRequestedNanos(PendingCall call) {
+        long requestedMillis =
+                Integer.toUnsignedLong(call.getRequest().getCommit().getReservationMillis());
+        return Math.min(
+                Math.min(requestedMillis, Limits.MAX_RESERVATION.toMillis()) * 1_000_000,
+                call.getOrigin().deadlineNanos() - runtime.getNowNanos());
+    }
+
     private void startTurn(Replica replica, VoterSet voters) {
         int siteCount = voters.getSiteCount();
         Waiter next = Collections.min(
@@ -147,7 +161,10 @@ final class CommitReservationQueue {
         waiters.remove(next);
         lastSite = next.call().getOrigin().site();
         turnId = runtime.environment().random().nextLong(1, Long.MAX_VALUE);
-        turnEndNanos = runtime.getNowNanos() + computeTurnNanos(voters, lastSite);
+        long defaultNanos = computeTurnNanos(voters, lastSite);
+        long requestedNanos = computeRequestedNanos(next.call());
+        defaultEndNanos = runtime.getNowNanos() + defaultNanos;
+        turnEndNanos = runtime.getNowNanos() + Math.max(defaultNanos, requestedNanos);
         runtime.countEvent(EventCounts.Event.TURNS);
         ReadVersion version = localVoter.getReadVersion(replica);
         Response.Builder refusal =

@@ -1,6 +1,5 @@
 package io.kopra.core.transaction;
 
-import io.kopra.api.HistoryIds;
 import static io.kopra.core.transaction.TestCalls.createCall;
 import static io.kopra.core.transaction.TestCalls.createCommit;
 import static io.kopra.core.transaction.TestCalls.createGroupDelete;
@@ -16,6 +15,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.ConditionalWriteBuilder;
 import io.kopra.api.Counters;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.Key;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
@@ -35,7 +35,6 @@ import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.proto.Call;
-import io.kopra.junit.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -269,8 +268,7 @@ class EvaluatorTest {
         Response firstResponse = group.submitCall(createCall(commit));
         group.submitCall(createCall(createPut("key", "later")));
 
-        assertThat(group.submitCall(createCall(commit.setIsResend(true))))
-                .isEqualTo(firstResponse);
+        assertThat(group.submitCall(createCall(commit.setIsResend(true)))).isEqualTo(firstResponse);
         commit.setWrites(Writes.getDefaultInstance()).setBasePosition(HistoryIds.UNREACHABLE_POSITION);
         assertThat(group.submitCall(createCall(commit))).isEqualTo(firstResponse);
         assertThat(group.listUserRows()).containsExactly("key=later");

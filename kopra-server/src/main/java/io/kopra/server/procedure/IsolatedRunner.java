@@ -272,7 +272,9 @@ final class IsolatedRunner {
     private static RuntimeException decodeFailure(IsolatedFailure failure) {
         RequestError error = failure.getError();
         if (!error.getRefusalCode().isEmpty()) {
-            return error.getIsRetryable() ? ProcedureRefusedException.createRetryable(error.getRefusalCode(), error.getMessage()) : new ProcedureRefusedException(error.getRefusalCode(), error.getMessage());
+            return error.getIsRetryable()
+                    ? ProcedureRefusedException.createRetryable(error.getRefusalCode(), error.getMessage())
+                    : new ProcedureRefusedException(error.getRefusalCode(), error.getMessage());
         }
         return error.getCode() == ErrorCode.LIMIT_EXCEEDED ? new KopraException(error) : new ChildException(failure);
     }

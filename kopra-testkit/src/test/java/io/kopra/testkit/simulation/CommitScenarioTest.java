@@ -10,6 +10,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Consistency;
@@ -381,6 +382,41 @@ class CommitScenarioTest {
                 .setDeleteGroup(DeleteGroup.getDefaultInstance());
         script.awaitSuccesses(List.of(script.execute(
                 A, script.createRequest(groupId).setCommit(commit).build())));
+    }
+
+    @Test
+    void reservationOfADeadClientEndsAtItsLimit() {
+        SimulatedClient client = script.testbed.client();
+        Action staleAction = script.testbed.registry().createAction();
+        Action action = script.testbed.registry().createAction();
+        CommitRequest.Builder staleCommit = client.createCommit(staleAction.id())
+                .setWrites(staleAction.encodeWrites(1))
+                .setBasePosition(0)
+                .setRequestsTurn(true)
+                .setReservationMillis(Integer.MAX_VALUE);
+        CommitRequest.Builder write =
+                client.createCommit(action.id()).setConditionalWrite(action.encodeConditionalWrite());
+        List<Response> responses = new ArrayList<>();
+        client.executeRequest(
+                A,
+                script.createRequest(GROUP_ID)
+                        .setTimeoutMillis(10_000)
+                        .setCommit(staleCommit)
+                        .build(),
+                10 * LEASE_NANOS,
+                _ -> client.executeRequest(
+                        A,
+                        script.createRequest(GROUP_ID)
+                                .setTimeoutMillis(10_000)
+                                .setCommit(write)
+                                .build(),
+                        10 * LEASE_NANOS,
+                        responses::add));
+
+        script.runFor(Limits.MAX_RESERVATION.toNanos() - LEASE_NANOS / 4);
+        assertThat(responses).isEmpty();
+        script.runFor(LEASE_NANOS);
+        assertThat(responses).extracting(Response::hasError).containsExactly(false);
     }
 
     /** Runs read-then-commit loops for 20 s, and returns the commits by site. */

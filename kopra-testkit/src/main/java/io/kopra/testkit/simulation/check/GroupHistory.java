@@ -68,7 +68,8 @@ final class GroupHistory {
 
     /** Returns whether a hidden entry directly after {@code visibleNode} has the record of commit {@code id}. */
     boolean hasHiddenRecord(long id, HistoryNode visibleNode) {
-        return executionsById.get(id).stream().anyMatch(node -> node.skipHiddenEntries().equals(visibleNode));
+        return executionsById.get(id).stream()
+                .anyMatch(node -> node.skipHiddenEntries().equals(visibleNode));
     }
 
     /** Returns the deletions of the group that follow {@code node} in any history. */
@@ -202,7 +203,8 @@ final class GroupHistory {
                 node.position);
         requireTrue(
                 !commit.hasBasePosition()
-                        || commit.getHistoryId() == node.getParent().skipHiddenEntries().getHistoryId(),
+                        || commit.getHistoryId()
+                                == node.getParent().skipHiddenEntries().getHistoryId(),
                 "lost base",
                 "Commit %d on %s has historyId=%x and follows id %x",
                 id,

@@ -57,7 +57,8 @@ final class HistoryNode {
     /** Returns the node that clients see in place of this one: its longest prefix that does not end in a hidden entry. */
     HistoryNode skipHiddenEntries() {
         HistoryNode node = this;
-        while (node.entry != null && node.getClientPosition() == node.getParent().getClientPosition()) {
+        while (node.entry != null
+                && node.getClientPosition() == node.getParent().getClientPosition()) {
             node = node.getParent();
         }
         return node;

@@ -70,7 +70,10 @@ final class ResponseChecker {
         if (response.hasError() && !describesState(request, arrival, response, source)) {
             return null;
         }
-        HistoryNode node = consensus.announceState(tree.computeLogPosition(response.getPosition(), response.getHistoryId()), response.getHistoryId(), source);
+        HistoryNode node = consensus.announceState(
+                tree.computeLogPosition(response.getPosition(), response.getHistoryId()),
+                response.getHistoryId(),
+                source);
         if (response.hasError()) {
             checkRefusal(node, request, arrival, response, source);
             return node;
@@ -150,7 +153,8 @@ final class ResponseChecker {
             }
         }
         requireTrue(
-                node.getClientPosition() == afterPosition && response.getChangesList().equals(expectedChanges.reversed()),
+                node.getClientPosition() == afterPosition
+                        && response.getChangesList().equals(expectedChanges.reversed()),
                 "watch",
                 "%s got %d changes of %s after position %d through %d; expected %d",
                 source,
@@ -184,8 +188,13 @@ final class ResponseChecker {
                 && commit.getConditionalWrite().getStepsCount() == 0
                 && history.findPosition(id, node) == 0) {
             checkCurrent(node, commitFloors.getOrDefault(id, arrival.floor), "commit " + id);
-            requireTrue(history.hasHiddenRecord(id, node), "acknowledged commit",
-                    "Commit %d wrote nothing at position %d of %s, and has no record there", id, position, groupId);
+            requireTrue(
+                    history.hasHiddenRecord(id, node),
+                    "acknowledged commit",
+                    "Commit %d wrote nothing at position %d of %s, and has no record there",
+                    id,
+                    position,
+                    groupId);
             return;
         }
         requireTrue(
@@ -230,7 +239,8 @@ final class ResponseChecker {
     private boolean describesState(Request request, Arrival arrival, Response response, String source) {
         if (response.getError().getCode() == ErrorCode.INVALID_REQUEST
                 && request.getRead().getConsistency() == Consistency.AT_LEAST
-                && request.getRead().getPosition() > arrival.floor.findVisiblePrefix().getClientPosition()) {
+                && request.getRead().getPosition()
+                        > arrival.floor.findVisiblePrefix().getClientPosition()) {
             return false;
         }
         return !request.getCommit().hasResolveDeadLetter()

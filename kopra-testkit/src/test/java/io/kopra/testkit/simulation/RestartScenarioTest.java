@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.api.proto.SetPlacement;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -26,6 +27,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Schedules in which a leader stops, and later resumes its round with no {@code Prepare} or must not. */
 class RestartScenarioTest {
     private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    /** Only the witness E has changed the group since D's cursors, so the full sites omit it from their first listings. */
+    @Test
+    void rebootedNodeWithoutRowsStartsIfOnlyAWitnessListsTheGroup() {
+        Runnable restartWitness = script.getMachine(E).killProcess();
+        Runnable deliverChunks = script.dropMessages(sent -> sent.message().hasSnapshotChunk());
+        SetPlacement.Builder placement = SetPlacement.newBuilder().setHomeSite("a").addAllFullSites(List.of("a", "b", "c", "d"));
+        script.awaitSuccesses(List.of(script.execute(A, script.createRequest(GROUP_ID)
+                .setCommit(script.testbed.client().createCommit(script.testbed.registry().allocateId()).setSetPlacement(placement)).build())));
+        script.runFor(5 * LEASE_NANOS);
+        script.commitWrites(A, List.of("other"), 1);
+        script.runFor(10 * LEASE_NANOS);
+        Runnable restartD = script.getMachine(D).cutPower();
+        restartWitness.run();
+        script.runFor(5 * LEASE_NANOS);
+
+        restartD.run();
+        script.runFor(5 * LEASE_NANOS);
+
+        assertThat(script.getMachine(D).hasSyncWatermark()).as("D has verified its disk").isTrue();
+        deliverChunks.run();
+        script.auditCluster();
+    }
 
     /** After a rollback, a leader may repeat a ballot in which a survivor has marked lost entries. The rule stands in for that. */
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.kopra.core.membership.copy;
 
+import io.kopra.core.proto.ResyncScope;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
@@ -390,10 +391,12 @@ final class ShardCopy {
 
     private CopyRequest.Builder createRequest(int receiverId) {
         CopyRequest.Builder request = CopyRequest.newBuilder().setShard(shard).setRequestId(requestId);
-        return resync == null
-                ? request.setJoinEpoch(joinEpoch).setMinEpoch(recoveryEpoch)
-                : request.setResyncScope(resync.createScope(shard, receiverId))
-                        .setMinEpoch(getRecord().getEpoch());
+        if (resync == null) {
+            return request.setJoinEpoch(joinEpoch).setMinEpoch(recoveryEpoch);
+        }
+        // A source whose replica is unchanged since the cursor omits it, so only a full listing shows that rows are lost.
+        ResyncScope.Builder scope = resync.createScope(shard, receiverId);
+        return request.setResyncScope(earlierStablePositions.isEmpty() ? scope : scope.clearCursor()).setMinEpoch(getRecord().getEpoch());
     }
 
     private Shard getRecord() {

@@ -97,8 +97,13 @@ public final class ChangeHistory {
     }
 
     /** Records a committed entry, and returns the group's new latest offset. */
-    long appendChange(String groupId, EntryLink link, long previousOffset, ByteString effects) {
+    long appendChange(String groupId, EntryLink link, long latestOffset, ByteString effects) {
         long position = link.position();
+        // A recovery may have replaced the state at the previous position without an entry.
+        boolean isReplaced = isRecord(latestOffset, groupId, position - 1)
+                && link.previousHistoryId() != HistoryChain.UNKNOWN_ID
+                && link.previousHistoryId() != readField(latestOffset, HISTORY_ID_FIELD);
+        long previousOffset = isReplaced ? NO_OFFSET : latestOffset;
         boolean isInline = effects.size() <= MAX_SMALL_ENTRY_BYTES || tryChargeQuota(groupId, effects.size());
         ByteString payload = isInline ? effects : CommittedEntry.removeValues(effects, MAX_SMALL_ENTRY_BYTES);
         if (HEADER_BYTES + payload.size() > mainRing.getCapacityBytes()) {

@@ -1,5 +1,6 @@
 package io.kopra.core.watch;
 
+import java.util.SplittableRandom;
 import static io.kopra.core.transaction.TestCalls.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +18,16 @@ class ChangeHistoryTest {
 
     private final Random random = new Random(1);
     private final ChangeHistory history = new ChangeHistory(CAPACITY_BYTES, random);
+
+    @Test
+    void returnsNoEntryOfAHistoryThatARecoveryHasReplaced() {
+        ChangeHistory recovered = new ChangeHistory(1 << 20, new SplittableRandom(1));
+        long offset = recovered.appendChange("g", new EntryLink(2, 20, 10), 0, ByteString.EMPTY);
+        offset = recovered.appendChange("g", new EntryLink(3, 30, 21), offset, ByteString.EMPTY);
+
+        assertThat(recovered.readEntries("g", 3, offset, 1, 1_000)).isEmpty();
+        assertThat(recovered.readEntries("g", 3, offset, 2, 1_000)).hasSize(1);
+    }
 
     @Test
     void returnsExactlyTheAppendedEffectsOrNoneAcrossManyWraps() {

@@ -227,12 +227,12 @@ public final class MembershipAdmin {
     }
 
     /** Without a majority the executor decides alone, so every attempt must choose the same one, with the newest map. */
-    private static Member chooseExecutor(View view, MembershipChange.Builder change) {
+    static Member chooseExecutor(View view, MembershipChange.Builder change) {
         ShardMap shardMap = view.shardMap();
         Member executor = ShardRecords.findMember(
                 shardMap, member -> member.getMemberId() == shardMap.getRecoveryMemberId() && view.hasData(member));
         if (executor == null) {
-            executor = ShardRecords.findMember(shardMap, change.hasDeclareLost() ? view::hasData : view::isRunning);
+            executor = ShardRecords.findMember(shardMap, change.hasDeclareLost() ? member -> view.hasData(member) && view.getStatus(member).getShardMapVersion() >= shardMap.getVersion() : view::isRunning);
         }
         if (executor == null
                 || !view.isRunning(executor)

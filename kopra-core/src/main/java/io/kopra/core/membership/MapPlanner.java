@@ -97,7 +97,10 @@ final class MapPlanner {
                 .filter(id -> !ShardRecords.isEvictedFromShards(shardMap, id, forced))
                 .collect(Collectors.toSet());
         if (skippedIds.stream().anyMatch(observations::isLive) && canRebuildWithout(forcedSide)) {
-            boolean staysAvailable = hasMajorityWithout(
+            if (forced.getMemberId() == shardMap.getRecoveryMemberId()) {
+return Set.of(); // No other member can change the map until the system shard has a majority.
+}
+boolean staysAvailable = hasMajorityWithout(
                     forcedSide, _ -> true, id -> observations.isLive(id) && !observations.isForced(id));
             return staysAvailable || !canServeWithout(skippedIds, forced) ? forcedSide : skippedIds;
         }

@@ -313,6 +313,20 @@ class MapPlannerTest {
         assertThat(joinInvitedNames()).isEqualTo(expectedNames);
     }
 
+    @Test
+    void forcedMemberIsNotGivenUpWhileItIsTheRecoveryMember() {
+        int forcedId = getMember("c0").getMemberId();
+        shardMap = shardMap.toBuilder().setRecoveryMemberId(forcedId).build();
+        skippedIds.put(forcedId, List.of(getMember("a0").getMemberId()));
+
+        planOnce(Map.of());
+        assertThat(joinInvitedNames()).isEmpty();
+        assertThat(shardMap.getRecoveryMemberId()).isZero();
+
+        planOnce(Map.of());
+        assertThat(joinInvitedNames()).isEqualTo("c0");
+    }
+
     private String joinInvitedNames() {
         return shardMap.getMembersList().stream()
                 .filter(member -> member.getState() == MemberState.INVITED)

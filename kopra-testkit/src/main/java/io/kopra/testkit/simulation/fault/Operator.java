@@ -70,9 +70,8 @@ final class Operator {
     }
 
     private void repairCluster(ShardMap shardMap) {
-        if (cluster.getMachines().stream()
-                .allMatch(machine ->
-                        Objects.requireNonNull(machine.getStatus()).getConflictingMapAddressesCount() == 0)) {
+if (cluster.getMachines().stream()
+                .noneMatch(Operator::reportsConflict)) {
             conflictCount = 0;
             recoverShards(shardMap);
         } else if (++conflictCount > CONFLICT_POLL_COUNT) {
@@ -89,6 +88,9 @@ final class Operator {
                 machine.getData().allowLossReport();
                 machine.changeMembership(
                         MembershipChange.newBuilder().setSelectMap(shardMap).build(), _ -> {});
+            } else if (conflictCount == 2 * CONFLICT_POLL_COUNT && reportsConflict(machine)) {
+                // A running node gets no map from a starting one, and reports its branch as a conflict until it restarts.
+                machine.killProcess().run();
             }
         }
     }
@@ -112,7 +114,8 @@ final class Operator {
         Member executor = survivors.stream()
                 .filter(member -> member.getMemberId() == shardMap.getRecoveryMemberId())
                 .findFirst()
-                .orElse(survivors.getFirst());
+.or(() -> survivors.stream().filter(member -> getStatus(member).getShardMapVersion() >= shardMap.getVersion()).findFirst())
+.orElse(survivors.getFirst());
         cluster.getObserver()
                 .onNotice("The operator asks %s to recover from the loss of members %s"
                         .formatted(executor.getNodeName(), lostIds));
@@ -132,7 +135,11 @@ final class Operator {
         }
     }
 
-    private boolean hasData(Member member) {
+    private static boolean reportsConflict(Machine machine) {
+return Objects.requireNonNull(machine.getStatus()).getConflictingMapAddressesCount() > 0;
+}
+
+private boolean hasData(Member member) {
         return getStatus(member).getMemberId() == member.getMemberId();
     }
 

@@ -232,7 +232,12 @@ public final class MembershipAdmin {
         Member executor = ShardRecords.findMember(
                 shardMap, member -> member.getMemberId() == shardMap.getRecoveryMemberId() && view.hasData(member));
         if (executor == null) {
-            executor = ShardRecords.findMember(shardMap, change.hasDeclareLost() ? member -> view.hasData(member) && view.getStatus(member).getShardMapVersion() >= shardMap.getVersion() : view::isRunning);
+            executor = ShardRecords.findMember(
+                    shardMap,
+                    change.hasDeclareLost()
+                            ? member -> view.hasData(member)
+                                    && view.getStatus(member).getShardMapVersion() >= shardMap.getVersion()
+                            : view::isRunning);
         }
         if (executor == null
                 || !view.isRunning(executor)

@@ -1,14 +1,15 @@
 package io.kopra.cli.admin;
 
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kopra.api.proto.LostMembers;
-import java.util.Map;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RecoveryExecutorTest {
     @Test
@@ -16,12 +17,17 @@ class RecoveryExecutorTest {
         ShardMap.Builder shardMap = ShardMap.newBuilder().setVersion(9);
         List.of(1, 2, 3).forEach(memberId -> shardMap.addMembersBuilder().setMemberId(memberId));
         var view = new MembershipAdmin.View(shardMap.build(), Map.of(1, createStatus(1, 8), 2, createStatus(2, 9)));
-        MembershipChange.Builder change = MembershipChange.newBuilder().setDeclareLost(LostMembers.newBuilder().addMemberIds(3));
+        MembershipChange.Builder change = MembershipChange.newBuilder()
+                .setDeclareLost(LostMembers.newBuilder().addMemberIds(3));
 
         assertThat(MembershipAdmin.chooseExecutor(view, change).getMemberId()).isEqualTo(2);
     }
 
     private static NodeStatus createStatus(int memberId, long shardMapVersion) {
-        return NodeStatus.newBuilder().setMemberId(memberId).setState(NodeState.RUNNING).setShardMapVersion(shardMapVersion).build();
+        return NodeStatus.newBuilder()
+                .setMemberId(memberId)
+                .setState(NodeState.RUNNING)
+                .setShardMapVersion(shardMapVersion)
+                .build();
     }
 }

@@ -98,9 +98,9 @@ final class MapPlanner {
                 .collect(Collectors.toSet());
         if (skippedIds.stream().anyMatch(observations::isLive) && canRebuildWithout(forcedSide)) {
             if (forced.getMemberId() == shardMap.getRecoveryMemberId()) {
-return Set.of(); // No other member can change the map until the system shard has a majority.
-}
-boolean staysAvailable = hasMajorityWithout(
+                return Set.of(); // No other member can change the map until the system shard has a majority.
+            }
+            boolean staysAvailable = hasMajorityWithout(
                     forcedSide, _ -> true, id -> observations.isLive(id) && !observations.isForced(id));
             return staysAvailable || !canServeWithout(skippedIds, forced) ? forcedSide : skippedIds;
         }

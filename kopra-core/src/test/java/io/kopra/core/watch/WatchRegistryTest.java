@@ -328,7 +328,7 @@ class WatchRegistryTest {
     }
 
     @Test
-    void endsBeforeAnEntryThatFollowsRecoveredRows() {
+    void refusesWatchesAcrossAnEntryThatFollowsRecoveredRows() {
         commitEntry(createPut("a", "1"));
         addWatch(1);
         group.submitCall(createCall(createPut("b", "2")));
@@ -340,10 +340,9 @@ class WatchRegistryTest {
         registry.sendResponses(0);
         addWatch(0);
 
-        assertThat(responses.getFirst().getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
-        assertThat(responses.getLast().getChangesList())
-                .extracting(Change::getPosition)
-                .containsExactly(1L);
+        assertThat(responses)
+                .map(response -> response.getError().getCode())
+                .containsExactly(ErrorCode.POSITION_TOO_OLD, ErrorCode.POSITION_TOO_OLD);
     }
 
     private static CommitRequest.Builder createImport(int rowCount) {

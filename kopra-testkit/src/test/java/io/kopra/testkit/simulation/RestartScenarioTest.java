@@ -1,6 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.api.proto.SetPlacement;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -12,6 +11,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.api.proto.SetPlacement;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Frame;
@@ -33,9 +33,16 @@ class RestartScenarioTest {
     void rebootedNodeWithoutRowsStartsIfOnlyAWitnessListsTheGroup() {
         Runnable restartWitness = script.getMachine(E).killProcess();
         Runnable deliverChunks = script.dropMessages(sent -> sent.message().hasSnapshotChunk());
-        SetPlacement.Builder placement = SetPlacement.newBuilder().setHomeSite("a").addAllFullSites(List.of("a", "b", "c", "d"));
-        script.awaitSuccesses(List.of(script.execute(A, script.createRequest(GROUP_ID)
-                .setCommit(script.testbed.client().createCommit(script.testbed.registry().allocateId()).setSetPlacement(placement)).build())));
+        SetPlacement.Builder placement =
+                SetPlacement.newBuilder().setHomeSite("a").addAllFullSites(List.of("a", "b", "c", "d"));
+        script.awaitSuccesses(List.of(script.execute(
+                A,
+                script.createRequest(GROUP_ID)
+                        .setCommit(script.testbed
+                                .client()
+                                .createCommit(script.testbed.registry().allocateId())
+                                .setSetPlacement(placement))
+                        .build())));
         script.runFor(5 * LEASE_NANOS);
         script.commitWrites(A, List.of("other"), 1);
         script.runFor(10 * LEASE_NANOS);
@@ -46,7 +53,9 @@ class RestartScenarioTest {
         restartD.run();
         script.runFor(5 * LEASE_NANOS);
 
-        assertThat(script.getMachine(D).hasSyncWatermark()).as("D has verified its disk").isTrue();
+        assertThat(script.getMachine(D).hasSyncWatermark())
+                .as("D has verified its disk")
+                .isTrue();
         deliverChunks.run();
         script.auditCluster();
     }

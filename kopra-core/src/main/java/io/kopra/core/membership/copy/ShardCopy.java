@@ -1,6 +1,5 @@
 package io.kopra.core.membership.copy;
 
-import io.kopra.core.proto.ResyncScope;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
@@ -14,6 +13,7 @@ import io.kopra.core.proto.HeaderPage;
 import io.kopra.core.proto.ListHeaders;
 import io.kopra.core.proto.PullGroups;
 import io.kopra.core.proto.PulledGroup;
+import io.kopra.core.proto.ResyncScope;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.ReplicaCache;
@@ -394,9 +394,11 @@ final class ShardCopy {
         if (resync == null) {
             return request.setJoinEpoch(joinEpoch).setMinEpoch(recoveryEpoch);
         }
-        // A source whose replica is unchanged since the cursor omits it, so only a full listing shows that rows are lost.
+        // A source whose replica is unchanged since the cursor omits it, so only a full listing shows that rows are
+        // lost.
         ResyncScope.Builder scope = resync.createScope(shard, receiverId);
-        return request.setResyncScope(earlierStablePositions.isEmpty() ? scope : scope.clearCursor()).setMinEpoch(getRecord().getEpoch());
+        return request.setResyncScope(earlierStablePositions.isEmpty() ? scope : scope.clearCursor())
+                .setMinEpoch(getRecord().getEpoch());
     }
 
     private Shard getRecord() {

@@ -130,7 +130,9 @@ final class LossTracker {
             if (!record.equals(latestMap.getShards(shard))
                     && collectSourceIds(record).contains(memberId)
                     && (membership.mayBeLost(latestMap)
-                            || (ShardRecords.countSources(record, this::holdsAllVotes) == 0 && ShardRecords.countSources(record, this::isRolledBack) >= ShardRecords.getMajority(record)))) {
+                            || (ShardRecords.countSources(record, this::holdsAllVotes) == 0
+                                    && ShardRecords.countSources(record, this::isRolledBack)
+                                            >= ShardRecords.getMajority(record)))) {
                 visitor.accept(shard, record);
             }
         }

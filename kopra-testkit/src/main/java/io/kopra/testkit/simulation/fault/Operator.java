@@ -70,8 +70,7 @@ final class Operator {
     }
 
     private void repairCluster(ShardMap shardMap) {
-if (cluster.getMachines().stream()
-                .noneMatch(Operator::reportsConflict)) {
+        if (cluster.getMachines().stream().noneMatch(Operator::reportsConflict)) {
             conflictCount = 0;
             recoverShards(shardMap);
         } else if (++conflictCount > CONFLICT_POLL_COUNT) {
@@ -89,7 +88,8 @@ if (cluster.getMachines().stream()
                 machine.changeMembership(
                         MembershipChange.newBuilder().setSelectMap(shardMap).build(), _ -> {});
             } else if (conflictCount == 2 * CONFLICT_POLL_COUNT && reportsConflict(machine)) {
-                // A running node gets no map from a starting one, and reports its branch as a conflict until it restarts.
+                // A running node gets no map from a starting one, and reports its branch as a conflict until it
+                // restarts.
                 machine.killProcess().run();
             }
         }
@@ -114,8 +114,10 @@ if (cluster.getMachines().stream()
         Member executor = survivors.stream()
                 .filter(member -> member.getMemberId() == shardMap.getRecoveryMemberId())
                 .findFirst()
-.or(() -> survivors.stream().filter(member -> getStatus(member).getShardMapVersion() >= shardMap.getVersion()).findFirst())
-.orElse(survivors.getFirst());
+                .or(() -> survivors.stream()
+                        .filter(member -> getStatus(member).getShardMapVersion() >= shardMap.getVersion())
+                        .findFirst())
+                .orElse(survivors.getFirst());
         cluster.getObserver()
                 .onNotice("The operator asks %s to recover from the loss of members %s"
                         .formatted(executor.getNodeName(), lostIds));
@@ -136,10 +138,10 @@ if (cluster.getMachines().stream()
     }
 
     private static boolean reportsConflict(Machine machine) {
-return Objects.requireNonNull(machine.getStatus()).getConflictingMapAddressesCount() > 0;
-}
+        return Objects.requireNonNull(machine.getStatus()).getConflictingMapAddressesCount() > 0;
+    }
 
-private boolean hasData(Member member) {
+    private boolean hasData(Member member) {
         return getStatus(member).getMemberId() == member.getMemberId();
     }
 

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.workload;
 
+import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.proto.CommitRequest;
@@ -93,6 +94,10 @@ final class GroupSession {
     }
 
     void writeConditionally(int site) {
+        if (random.drawChance(0.2)) {
+            // A write without steps appends a hidden entry.
+            sendCommit(site, createCommit(workload.allocateId()).setConditionalWrite(ConditionalWrite.getDefaultInstance()), _ -> {});
+        }
         Action action = workload.drawAction(knownCount, true);
         sendCommit(site, createCommit(action.id()).setConditionalWrite(action.encodeConditionalWrite()), _ -> {});
     }

@@ -141,7 +141,8 @@ final class MapPlanner {
             }
         }
         Shard systemShard = editor.getShard(ShardRecords.computeSystemShard(shardMap));
-        if (ShardRecords.countVoters(systemShard, _ -> true) >= ShardRecords.getMajority(systemShard)) {
+        // A joining member may be the only one with the system group's rows, without which no map could end its join.
+if (ShardRecords.countVoters(systemShard, _ -> true) >= ShardRecords.getMajority(systemShard) && ShardRecords.streamJoinerIds(systemShard).findAny().isEmpty()) {
             editor.setRecoveryMemberId(ShardRecords.NO_MEMBER);
         }
     }

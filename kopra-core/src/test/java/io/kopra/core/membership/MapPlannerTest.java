@@ -327,6 +327,25 @@ class MapPlannerTest {
         assertThat(joinInvitedNames()).isEqualTo("c0");
     }
 
+    @Test
+    void recoveryMemberStaysUntilNoAdmittedMemberJoinsTheSystemShard() {
+        int executorId = getMember("c0").getMemberId();
+        MapEditor editor = new MapEditor(shardMap);
+        editor.setRecoveryMemberId(executorId);
+        int voterId = ShardRecords.getSystemShard(shardMap).getMemberIds(0);
+        Member lost = Objects.requireNonNull(ShardRecords.findMemberById(shardMap, voterId));
+        editor.replaceLostMember(lost, lost.toBuilder().setAdmissionToken(1));
+        shardMap = editor.buildMap();
+        downIds.add(shardMap.getLastMemberId());
+
+        planOnce(Map.of());
+        assertThat(shardMap.getRecoveryMemberId()).isEqualTo(executorId);
+
+        downIds.clear();
+        planOnce(Map.of());
+        assertThat(shardMap.getRecoveryMemberId()).isZero();
+    }
+
     private String joinInvitedNames() {
         return shardMap.getMembersList().stream()
                 .filter(member -> member.getState() == MemberState.INVITED)

@@ -37,7 +37,7 @@ import java.util.stream.LongStream;
 
 /**
  * The run of one seed in which a majority of three or five sites loses its disks under writes, messages, restores and
- * placement changes, and is recovered. Any commit may be lost, so the simulator's model does not apply. Instead each group
+ * placement changes, and is recovered. Beside the safety checks, each group
  * must come back as a prefix of its log, with counts that match its rows, and with one history id at all sites.
  */
 final class MajorityLossSimulation {

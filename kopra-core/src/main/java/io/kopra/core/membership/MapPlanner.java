@@ -142,7 +142,8 @@ final class MapPlanner {
         }
         Shard systemShard = editor.getShard(ShardRecords.computeSystemShard(shardMap));
         // A joining member may be the only one with the system group's rows, without which no map could end its join.
-if (ShardRecords.countVoters(systemShard, _ -> true) >= ShardRecords.getMajority(systemShard) && ShardRecords.streamJoinerIds(systemShard).findAny().isEmpty()) {
+        if (ShardRecords.countVoters(systemShard, _ -> true) >= ShardRecords.getMajority(systemShard)
+                && ShardRecords.streamJoinerIds(systemShard).findAny().isEmpty()) {
             editor.setRecoveryMemberId(ShardRecords.NO_MEMBER);
         }
     }

@@ -38,7 +38,13 @@ class SimulationTest {
                         "turns"))
                 .allSatisfy(counter ->
                         assertThat(report.coverage().get(counter)).as(counter).isGreaterThan(SEED_COUNT));
-        assertThat(report.coverage()).containsKeys("fault_forced_start", "fault_majority_rollback", "fault_shard_rollback", "fault_total_rollback", "fault_majority_loss");
+        assertThat(report.coverage())
+                .containsKeys(
+                        "fault_forced_start",
+                        "fault_majority_rollback",
+                        "fault_shard_rollback",
+                        "fault_total_rollback",
+                        "fault_majority_loss");
     }
 
     @Test

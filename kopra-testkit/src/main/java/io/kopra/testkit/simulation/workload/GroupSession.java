@@ -1,9 +1,9 @@
 package io.kopra.testkit.simulation.workload;
 
-import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.ErrorCode;
@@ -96,7 +96,10 @@ final class GroupSession {
     void writeConditionally(int site) {
         if (random.drawChance(0.2)) {
             // A write without steps appends a hidden entry.
-            sendCommit(site, createCommit(workload.allocateId()).setConditionalWrite(ConditionalWrite.getDefaultInstance()), _ -> {});
+            sendCommit(
+                    site,
+                    createCommit(workload.allocateId()).setConditionalWrite(ConditionalWrite.getDefaultInstance()),
+                    _ -> {});
         }
         Action action = workload.drawAction(knownCount, true);
         sendCommit(site, createCommit(action.id()).setConditionalWrite(action.encodeConditionalWrite()), _ -> {});

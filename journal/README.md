@@ -30,6 +30,9 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [Tuple key encoding](tuple-keys.md)
 - [Watch](watch.md)
 - [Who deletes the chunks of a streamed value](streamed-value-references.md)
+- [Hidden entries](hidden-entries.md)
+- [Retryable refusals](retryable-refusals.md)
+- [Slow optimistic transactions](slow-transactions.md)
 
 ## Failure and overload
 
@@ -119,3 +122,4 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [The independent check](audit.md)
 - [Review of the changes since d36893c](code-review.md)
 - [The final check of 0.5.0](final-check.md)
+- [A safety checker for lost and forked histories](lost-histories.md)

@@ -19,6 +19,7 @@ import io.kopra.api.proto.Writes;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Environment;
+import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.MapTransitions;
 import io.kopra.core.model.ShardRecords;
@@ -99,7 +100,7 @@ final class MapStore {
      */
     static ShardMap parseMap(ByteString value, ShardMap current) {
         try {
-            ShardMap stored = ShardMap.parseFrom(value);
+            ShardMap stored = MapBranches.migrateMap(ShardMap.parseFrom(value));
             return stored.getClusterId().equals(current.getClusterId()) && !MapConflicts.haveConflict(current, stored)
                     ? stored
                     : ShardMap.getDefaultInstance();

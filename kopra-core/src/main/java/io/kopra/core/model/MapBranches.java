@@ -32,6 +32,21 @@ public final class MapBranches {
         return builder.setBranchId(hashMap(builder)).build();
     }
 
+    /**
+     * Returns a stored map in the present format. Data format 6 has no branches, so its provisional maps would descend from
+     * every lower version. Those with one {@code provisional_base_version} get one branch, which starts there.
+     */
+    public static ShardMap migrateMap(ShardMap stored) {
+        if (stored.getBranchId() != 0 || !ProvisionalMaps.isProvisional(stored)) {
+            return stored;
+        }
+        long baseVersion = stored.getProvisionalBaseVersion();
+        return stored.toBuilder()
+                .setBranchId(hashMap(ShardMap.newBuilder().setProvisionalBaseVersion(baseVersion)))
+                .addEarlierBranches(describeBranch(stored).toBuilder().setLastVersion(baseVersion))
+                .build();
+    }
+
     private static MapBranch describeBranch(ShardMap shardMap) {
         return MapBranch.newBuilder()
                 .setBranchId(shardMap.getBranchId())

@@ -9,6 +9,7 @@ import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.AcceptedEntries;
@@ -93,9 +94,10 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
         recovery.recentRecords.forgetBatches(redoSequence - 1);
         recovery.dirtyReplicas.values().removeIf(replica -> !replica.isTailLoaded());
         try (StoreSnapshot snapshot = storage.acquireSnapshot()) {
+            ShardMap shardMap = readMetadata(snapshot, StoreKeys.SHARD_MAP, ShardMap.parser());
             return new RecoveredState(
                     readMetadata(snapshot, StoreKeys.NODE_RECORD, NodeRecord.parser()),
-                    readMetadata(snapshot, StoreKeys.SHARD_MAP, ShardMap.parser()),
+                    shardMap == null ? null : MapBranches.migrateMap(shardMap),
                     Objects.requireNonNullElse(
                             readMetadata(snapshot, StoreKeys.SHARD_TERMS, TermTable.parser()),
                             TermTable.getDefaultInstance()),

@@ -70,6 +70,23 @@ class MapConflictsTest {
         assertThat(latest.getEarlierBranchesCount()).isEqualTo(MapBranches.MAX_EARLIER_BRANCHES);
     }
 
+    @Test
+    void provisionalMapOfFormat6LosesToALaterConfirmedMap() {
+        ShardMap.Builder stored = FIRST_MAP.toBuilder().setProvisionalBaseVersion(1);
+        ShardMap earlier = MapBranches.migrateMap(stored.setVersion(1L << 40).build());
+        ShardMap later = MapBranches.migrateMap(stored.setVersion(1L << 41).build());
+        ShardMap confirmed = FIRST_MAP.toBuilder()
+                .setVersion(2)
+                .setLastMemberId(3)
+                .addMembers(Member.newBuilder().setMemberId(3))
+                .build();
+
+        assertThat(MapConflicts.selectMap(confirmed, later).getMembersList()).isEqualTo(confirmed.getMembersList());
+        assertThat(List.of(FIRST_MAP, earlier)).allMatch(ancestor -> MapBranches.descendsFrom(later, ancestor));
+        assertThat(List.of(later, confirmed))
+                .allMatch(map -> MapBranches.migrateMap(map).equals(map));
+    }
+
     private static ShardMap createBranch(ShardMap parent) {
         return ProvisionalMaps.markConfirmed(ProvisionalMaps.markProvisional(parent, parent, 0));
     }

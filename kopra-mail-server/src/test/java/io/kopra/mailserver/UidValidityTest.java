@@ -137,6 +137,17 @@ class UidValidityTest extends ServerFixture {
                 .isGreaterThan(computeUidValidityAfterRollback(wallSeconds));
     }
 
+    @Test
+    void rollbackExceedsTheValuesOfUndoneFolderCreations() throws IOException {
+        TestClient client = selectInbox(server, ALICE);
+        long renewedUidValidity = computeUidValidityAfterRollback(readUidValidity(client, "INBOX") + 10);
+        for (int index = 0; index < 50; index++) {
+            client.requireOk("CREATE f" + index);
+        }
+
+        assertThat(renewedUidValidity).isGreaterThan(readUidValidity(client, "f49"));
+    }
+
     /** Runs the procedure on Alice's rows and position with another reset token, and commits nothing. */
     private long computeUidValidityAfterRollback(long wallSeconds) {
         return readAliceGroup(stored -> {

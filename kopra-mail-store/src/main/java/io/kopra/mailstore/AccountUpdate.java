@@ -19,6 +19,9 @@ final class AccountUpdate {
     /** Bounds the step of a UIDVALIDITY, which has 32 bits, if a position is of another history. */
     private static final int MAX_UID_VALIDITY_STEP = 1 << 20;
 
+    /** The allocations that a rollback or recovery is assumed to undo at most. 32 bits have room for 30,000 such steps. */
+    private static final int MAX_UNDONE_ALLOCATIONS = 1 << 16;
+
     private final Transaction transaction;
     private final long wallSeconds;
     private final Account storedAccount;
@@ -37,8 +40,9 @@ final class AccountUpdate {
     }
 
     /**
-     * Gives every folder a new UIDVALIDITY if commits may have been undone, because their UIDs will be used again. The
-     * step is the number of commits since the last allocation, which exceeds what the undone commits can have added.
+     * Gives every folder a new UIDVALIDITY if commits may have been undone, because their UIDs will be used again. After
+     * a restore, the commits since the last allocation include the undone ones. After a rollback they do not, so the step
+     * also has {@link #MAX_UNDONE_ALLOCATIONS}.
      */
     void renewUidValidityAfterReset() {
         if (account.getLastUidValidity() != 0 && account.getResetToken() == transaction.getResetToken()) {
@@ -46,7 +50,8 @@ final class AccountUpdate {
         }
         account.setResetToken(transaction.getResetToken());
         long commitCount = transaction.getPosition() - account.getUidValidityPosition();
-        long uidValidity = allocateUidValidity(Math.clamp(commitCount, 1, MAX_UID_VALIDITY_STEP));
+        long margin = account.getLastUidValidity() == 0 ? 0 : MAX_UNDONE_ALLOCATIONS;
+        long uidValidity = allocateUidValidity(margin + Math.clamp(commitCount, 1, MAX_UID_VALIDITY_STEP));
         for (Folder folder : Tables.FOLDERS.readRows(transaction).values()) {
             Tables.FOLDERS.putRow(
                     transaction, folder.toBuilder().setUidValidity(uidValidity).build(), folder.getId());

@@ -10,6 +10,8 @@ public enum Refusal {
     /** No folder has the id, or its UIDVALIDITY or path is not the expected one. */
     FOLDER_CHANGED,
     FOLDER_EXISTS,
+    /** The ACL of a shared folder does not allow the command. The server checks this before it calls the procedure. */
+    RIGHT_MISSING,
     OVER_QUOTA;
 
     public boolean isCauseOf(KopraException exception) {

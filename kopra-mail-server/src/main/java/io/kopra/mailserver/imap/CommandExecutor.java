@@ -47,6 +47,7 @@ import org.apache.james.imap.message.request.UnselectRequest;
 import org.apache.james.imap.message.request.UnsubscribeRequest;
 import org.apache.james.imap.processor.base.SelectedMailboxImpl;
 import org.apache.james.mailbox.exception.MessageRangeException;
+import org.apache.james.mailbox.model.MailboxACL.Right;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +120,7 @@ final class CommandExecutor {
             case FetchRequest fetch -> new FetchCommand(context, folder, fetch).fetchMessages();
             case UnselectRequest _ -> unselectFolder(request);
             case CloseRequest _ -> {
-                if (!folder.isReadOnly()) {
+                if (!folder.isReadOnly() && folder.hasRight(Right.PerformExpunge)) {
                     var _ = runFolderCommand(new ExpungeRequest(request.getTag(), null), folder);
                 }
                 yield unselectFolder(request);
@@ -127,9 +128,9 @@ final class CommandExecutor {
             case StoreRequest _, ExpungeRequest _, MoveRequest _
             when folder.isReadOnly() ->
                 Responses.createNo(request.getTag(), "READ-ONLY", "The folder was opened with EXAMINE");
-            case StoreRequest store when folder.isOwnedByUser() -> commands.storeFlags(store);
-            case ExpungeRequest expunge when folder.isOwnedByUser() -> commands.expungeMessages(expunge);
-            case AbstractMessageRangeRequest copy when folder.isOwnedByUser() -> commands.copyMessages(copy);
+            case StoreRequest store -> commands.storeFlags(store);
+            case ExpungeRequest expunge -> commands.expungeMessages(expunge);
+            case AbstractMessageRangeRequest copy -> commands.copyMessages(copy);
             case SearchRequest _ ->
                 runAfterPrefetch(
                         request,

@@ -1,17 +1,21 @@
 package io.kopra.mailserver.imap;
 
+import io.kopra.mailserver.account.AccountTransfer;
+import io.kopra.mailserver.account.Folders;
+import io.kopra.mailserver.account.MailAccount;
 import io.kopra.mailserver.account.Messages;
 import io.kopra.mailserver.account.UidIntervals;
 import io.kopra.mailserver.james.Conversions;
+import io.kopra.mailstore.Refusal;
 import io.kopra.mailstore.UidBlocks;
 import io.kopra.mailstore.proto.CopyMessages;
 import io.kopra.mailstore.proto.Folder;
-import io.kopra.mailstore.proto.FolderPath;
 import io.kopra.mailstore.proto.MessageChange;
 import io.kopra.mailstore.proto.StoreFlags;
 import io.kopra.mailstore.proto.StoredMessage;
 import io.kopra.mailstore.proto.UidInterval;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.james.imap.api.ImapConstants;
 import org.apache.james.imap.api.message.IdRange;
@@ -22,36 +26,35 @@ import org.apache.james.imap.message.request.MoveRequest;
 import org.apache.james.imap.message.request.StoreRequest;
 import org.apache.james.imap.processor.EnableProcessor;
 import org.apache.james.mailbox.exception.MessageRangeException;
+import org.apache.james.mailbox.model.MailboxACL.Right;
+import org.apache.james.mailbox.model.MailboxPath;
 import org.apache.james.mailbox.model.UidValidity;
 
 /**
- * STORE, COPY, MOVE and EXPUNGE in the user's own account, each as one procedure call with no read before it. James's
- * processors, which check the rights on shared folders, read and commit once for each range of the command's set.
+ * STORE, COPY, MOVE and EXPUNGE, each as one procedure call. Only the ACL of a shared folder is read before it. James's
+ * processors read and commit once for each range of the command's set, and check conditions outside the commit.
  */
 record MessageCommands(CommandContext context, SelectedFolder selected) {
     StatusResponse storeFlags(StoreRequest request) throws MessageRangeException {
+        List<UidInterval> uids = selected.resolveUids(request.getIdSet(), request.isUseUids());
         StoreFlags.Builder store =
                 Conversions.encodeFlagUpdate(request.getFlags(), request.getFlagsUpdateMode()).toBuilder();
+        selected.requireRights(FolderRights.listRequiredRights(store.build()));
         if (request.getUnchangedSince() >= 0) {
             store.setUnchangedSince(request.getUnchangedSince());
             EnableProcessor.getEnabledCapabilities(context.session()).add(ImapConstants.SUPPORTS_CONDSTORE);
         }
         LongStream.Builder modifiedIds = LongStream.builder();
-        getMessages()
-                .storeFlags(
-                        selected.getReference(),
-                        selected.resolveUids(request.getIdSet(), request.isUseUids()),
-                        store.build(),
-                        change -> {
-                            long uid = change.getBefore().getUid();
-                            if (change.hasAfter()) {
-                                reportStoredFlags(request, change);
-                            } else if (request.isUseUids()) {
-                                modifiedIds.add(uid);
-                            } else {
-                                selected.findSequenceNumber(uid).ifPresent(modifiedIds::add);
-                            }
-                        });
+        getMessages().storeFlags(selected.getReference(), uids, store.build(), change -> {
+            long uid = change.getBefore().getUid();
+            if (change.hasAfter()) {
+                reportStoredFlags(request, change);
+            } else if (request.isUseUids()) {
+                modifiedIds.add(uid);
+            } else {
+                selected.findSequenceNumber(uid).ifPresent(modifiedIds::add);
+            }
+        });
         List<UidInterval> modified = UidIntervals.collectUids(modifiedIds.build());
         return modified.isEmpty() ? Responses.createOk(request, null) : Responses.createModified(request, modified);
     }
@@ -60,6 +63,7 @@ record MessageCommands(CommandContext context, SelectedFolder selected) {
         IdRange[] uidSet = request.getUidSet();
         List<UidInterval> uids =
                 uidSet == null ? List.of(UidBlocks.ALL_UIDS) : selected.resolveUids(uidSet, /* areUids= */ true);
+        selected.requireRights(List.of(Right.PerformExpunge));
         getMessages()
                 .expungeMessages(
                         selected.getReference(),
@@ -70,27 +74,18 @@ record MessageCommands(CommandContext context, SelectedFolder selected) {
     }
 
     StatusResponse copyMessages(AbstractMessageRangeRequest request) throws MessageRangeException {
-        FolderPath targetPath = context.findOwnPath(request.getMailboxName());
-        if (targetPath == null) {
-            selected.synchronizeFolder();
-            return context.runJamesProcessor(request);
-        }
-        CopyMessages.Builder copy = CopyMessages.newBuilder().setIsMove(request instanceof MoveRequest);
-        copy.getTargetBuilder().setPath(targetPath);
+        List<UidInterval> uids = selected.resolveUids(request.getIdSet(), request.isUseUids());
+        boolean isMove = request instanceof MoveRequest;
+        selected.requireRights(isMove ? List.of(Right.DeleteMessages, Right.PerformExpunge) : List.of(Right.Read));
         LongStream.Builder sourceUids = LongStream.builder();
         LongStream.Builder targetUids = LongStream.builder();
-        Folder target = getMessages()
-                .copyMessages(
-                        selected.getReference(),
-                        selected.resolveUids(request.getIdSet(), request.isUseUids()),
-                        copy.build(),
-                        change -> {
-                            sourceUids.add(change.getBefore().getUid());
-                            targetUids.add(change.getAfter().getUid());
-                            if (copy.getIsMove()) {
-                                selected.markExpunged(change.getBefore().getUid());
-                            }
-                        });
+        Folder target = transferMessages(uids, request.getMailboxName(), isMove, change -> {
+            sourceUids.add(change.getBefore().getUid());
+            targetUids.add(change.getAfter().getUid());
+            if (isMove) {
+                selected.markExpunged(change.getBefore().getUid());
+            }
+        });
         IdRange[] copiedUids = Responses.encodeIntervals(UidIntervals.collectUids(sourceUids.build()));
         if (copiedUids.length == 0) {
             return Responses.createOk(request, null);
@@ -99,12 +94,51 @@ record MessageCommands(CommandContext context, SelectedFolder selected) {
                 UidValidity.of(target.getUidValidity()),
                 copiedUids,
                 Responses.encodeIntervals(UidIntervals.collectUids(targetUids.build())));
-        if (!copy.getIsMove()) {
+        if (!isMove) {
             return Responses.createOk(request, code);
         }
         // RFC 6851 puts COPYUID before the EXPUNGE responses.
         context.writer().respond(Responses.STATUS.untaggedOk(Responses.createText("Moved"), code));
         return Responses.createOk(request, null);
+    }
+
+    /** Returns the target folder. */
+    private Folder transferMessages(
+            List<UidInterval> uids, String targetName, boolean isMove, Consumer<MessageChange> consumer) {
+        MailboxPath path = parseTargetPath(targetName);
+        String owner = Conversions.encodeOwner(path.getUser());
+        CopyMessages.Builder copy = CopyMessages.newBuilder().setIsMove(isMove);
+        if (selected.isOwnedByUser() && owner.equals(context.getUser())) {
+            copy.getTargetBuilder().setPath(Conversions.encodePath(path));
+        } else {
+            MailAccount account = context.accounts().getAccount(owner);
+            Folder target = account.folders().findFolder(Conversions.encodePath(path));
+            FolderRights rights = new FolderRights(context.getUser(), owner);
+            if (target == null || !(rights.hasRight(target, Right.Lookup) || rights.hasRight(target, Right.Insert))) {
+                throw Refusal.FOLDER_NOT_FOUND.createException("No folder is named " + targetName);
+            }
+            rights.requireRights(target, List.of(Right.Insert));
+            if (!owner.equals(selected.getOwner())) {
+                new AccountTransfer(
+                                selected.getAccount(),
+                                selected.getReference(),
+                                account,
+                                Folders.createReference(target))
+                        .transferMessages(uids, isMove)
+                        .forEach(consumer);
+                return target;
+            }
+            copy.setTarget(Folders.createReference(target));
+        }
+        return getMessages().copyMessages(selected.getReference(), uids, copy.build(), consumer);
+    }
+
+    private MailboxPath parseTargetPath(String targetName) {
+        try {
+            return context.parsePath(targetName);
+        } catch (IllegalArgumentException _) {
+            throw Refusal.FOLDER_NOT_FOUND.createException("No folder is named " + targetName);
+        }
     }
 
     /** A silent STORE still reports flags that another session has changed too. */

@@ -61,6 +61,8 @@ final class Responses {
             code = request instanceof AbstractMessageRangeRequest ? "TRYCREATE" : "NONEXISTENT";
         } else if (Refusal.FOLDER_EXISTS.isCauseOf(exception)) {
             code = "ALREADYEXISTS";
+        } else if (Refusal.RIGHT_MISSING.isCauseOf(exception)) {
+            code = "NOPERM";
         }
         return createNo(request.getTag(), code, exception.getError().getMessage());
     }

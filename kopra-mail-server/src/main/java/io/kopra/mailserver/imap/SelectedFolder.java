@@ -44,6 +44,7 @@ import org.apache.james.mailbox.ApplicableFlagBuilder;
 import org.apache.james.mailbox.MessageUid;
 import org.apache.james.mailbox.ModSeq;
 import org.apache.james.mailbox.exception.MessageRangeException;
+import org.apache.james.mailbox.model.MailboxACL.Right;
 import org.apache.james.mailbox.model.MailboxPath;
 import org.apache.james.mailbox.store.event.EventFactory;
 import org.jspecify.annotations.Nullable;
@@ -96,6 +97,19 @@ final class SelectedFolder {
 
     boolean isOwnedByUser() {
         return id.owner().equals(context.getUser());
+    }
+
+    /** Uses the ACL of the last synchronization. */
+    boolean hasRight(Right right) {
+        return new FolderRights(context.getUser(), id.owner()).hasRight(folder, right);
+    }
+
+    /** Synchronizes a shared folder to check its current ACL, which can change the meaning of {@code *} in a set. */
+    void requireRights(List<Right> rights) {
+        if (!isOwnedByUser()) {
+            synchronizeFolder();
+            new FolderRights(context.getUser(), id.owner()).requireRights(folder, rights);
+        }
     }
 
     MailAccount getAccount() {

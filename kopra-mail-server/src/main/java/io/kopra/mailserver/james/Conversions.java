@@ -139,7 +139,7 @@ public final class Conversions {
         return mailbox;
     }
 
-    static MailboxACL decodeAcl(Folder folder) {
+    public static MailboxACL decodeAcl(Folder folder) {
         Map<MailboxACL.EntryKey, MailboxACL.Rfc4314Rights> entries = new HashMap<>();
         folder.getAclMap()
                 .forEach(Throwing.biConsumer((identifier, rights) -> entries.put(

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
+import io.kopra.mailserver.account.AccountTransfer;
 import io.kopra.mailserver.account.Folders;
 import io.kopra.mailserver.account.MailAccount;
 import io.kopra.mailserver.account.MessageContents;
@@ -270,17 +271,14 @@ record KopraMessageMapper(SessionAccounts accounts) implements MessageMapper {
                     .map(change -> Conversions.decodeMetadata(change.getAfter()))
                     .toList();
         }
-        List<MessageMetaData> copies = new ArrayList<>();
-        for (MessageRange range : MessageRange.toRanges(uids)) {
-            for (Iterator<MailboxMessage> originals = findInMailbox(source, range, FetchType.FULL, UNLIMITED);
-                    originals.hasNext(); ) {
-                copies.add(add(target, originals.next()));
-            }
-        }
-        if (isMove) {
-            deleteMessages(source, uids);
-        }
-        return copies;
+        AccountTransfer transfer = new AccountTransfer(
+                getAccount(source),
+                Conversions.createReference(source),
+                getAccount(target),
+                Conversions.createReference(target));
+        return Failures.runCall(() -> transfer.transferMessages(encodeUids(uids), isMove)).stream()
+                .map(change -> Conversions.decodeMetadata(change.getAfter()))
+                .toList();
     }
 
     private @Nullable StoredMessage appendMessage(

@@ -1,0 +1,128 @@
+package io.kopra.mailserver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Bob uses Alice's INBOX, which has the UIDs 2, 4 and 5. */
+class SharedFolderTest extends ServerFixture {
+    private static final String SHARED = "#user.alice.INBOX";
+
+    private TestClient alice;
+    private TestClient bob;
+
+    @BeforeEach
+    void shareInbox() throws IOException {
+        deliverMessages("a", "b", "c", "d", "e");
+        alice = selectInbox(server, ALICE);
+        alice.requireOk("STORE 1,3 +FLAGS (\\Deleted)");
+        alice.requireOk("EXPUNGE");
+        bob = selectSharedFolder("lrswite");
+    }
+
+    @Test
+    void copyUidListsTheUidsThatWereCopied() throws IOException {
+        assertThat(bob.requireOk("COPY 1:2 INBOX")).contains(" 2,4 1:2]");
+        assertThat(bob.requireOk("UID COPY 1:9 INBOX")).contains(" 2,4:5 3:5]");
+        assertThat(bob.requireOk("COPY 1 " + SHARED)).contains(" 2 6]");
+        assertThat(bob.requireOk("MOVE 2 INBOX")).containsSubsequence(" 4 6]", "* 2 EXPUNGE");
+        bob.requireOk("SELECT INBOX");
+        assertThat(bob.requireOk("UID MOVE 5:9 " + SHARED)).contains(" 5:6 7:8]");
+
+        assertThat(alice.requireOk("UID FETCH 8 BODY.PEEK[]")).contains(createMessage("d"));
+        assertThat(alice.requireOk("UID SEARCH ALL")).contains("SEARCH 2 5 6 7 8\n");
+    }
+
+    @Test
+    void modifiedListsOnlyTheChangedMessages() throws IOException {
+        assertThat(bob.requireOk("UID STORE 2:5 (UNCHANGEDSINCE 4) +FLAGS (x)")).contains("[MODIFIED 5]");
+        assertThat(bob.requireOk("STORE 3 (UNCHANGEDSINCE 4) +FLAGS (x)")).contains("[MODIFIED 3]");
+    }
+
+    @Test
+    void oneOfConcurrentConditionalStoresSucceeds() throws Exception {
+        List<TestClient> clients = List.of(bob, selectSharedFolder("lrswite"), selectSharedFolder("lrswite"));
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int round = 0; round < 10; round++) {
+                long modSeq = parseNumber(alice.requireOk("UID FETCH 2 (MODSEQ)"), "\\(MODSEQ");
+                List<Callable<String>> stores = new ArrayList<>();
+                for (TestClient client : clients) {
+                    String command =
+                            "UID STORE 2 (UNCHANGEDSINCE %d) FLAGS (k%dx%d)".formatted(modSeq, round, stores.size());
+                    stores.add(() -> client.requireOk(command));
+                }
+                assertThat(executor.invokeAll(stores).stream().map(Future::resultNow))
+                        .filteredOn(response -> !response.contains("MODIFIED"))
+                        .hasSize(1);
+            }
+        }
+    }
+
+    @Test
+    void moveOverTheTargetsQuotaChangesNeitherAccount() throws IOException {
+        String message = createLargeMessage("large", QUOTA_BYTES / 2);
+        alice.appendMessage("INBOX", message);
+        bob.requireOk("UID COPY 6 INBOX");
+
+        assertThat(bob.runImap("UID MOVE 2:6 INBOX")).contains("t NO [OVERQUOTA]");
+
+        assertThat(alice.requireOk("UID SEARCH ALL")).contains("SEARCH 2 4 5 6\n");
+        assertThat(bob.requireOk("SELECT INBOX")).contains("* 1 EXISTS");
+        assertThat(bob.requireOk("FETCH 1 BODY.PEEK[]")).contains(message);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "s, STORE 1 +FLAGS (\\Seen)",
+        "t, STORE 1 -FLAGS (\\Deleted)",
+        "w, STORE 1 +FLAGS (x)",
+        "t, STORE 1 FLAGS (x)",
+        "e, EXPUNGE",
+        "e, MOVE 1 INBOX",
+        "t, MOVE 1 INBOX",
+        "i, COPY 1 " + SHARED,
+        "r, SELECT " + SHARED,
+        "r, EXAMINE " + SHARED
+    })
+    void refusesACommandWithoutItsRight(String right, String command) throws IOException {
+        bob.requireOk("UNSELECT");
+        alice.requireOk("SETACL INBOX " + BOB + " -" + right);
+        bob.runImap("SELECT " + SHARED);
+
+        assertThat(bob.runImap(command)).startsWith("t NO");
+    }
+
+    @Test
+    void closeWithoutTheExpungeRightKeepsDeletedMessages() throws IOException {
+        alice.requireOk("STORE 1 +FLAGS (\\Deleted)");
+
+        selectSharedFolder("lrswit").requireOk("CLOSE");
+
+        assertThat(alice.requireOk("UID SEARCH ALL")).contains("SEARCH 2 4 5\n");
+    }
+
+    @Test
+    void revokedRightEndsTheSessionBeforeAWrite() throws IOException {
+        alice.requireOk("DELETEACL INBOX " + BOB);
+
+        assertThat(bob.runImap("MOVE 1 INBOX")).startsWith("* BYE");
+        assertThat(alice.requireOk("UID SEARCH ALL")).contains("SEARCH 2 4 5\n");
+    }
+
+    private TestClient selectSharedFolder(String rights) throws IOException {
+        alice.requireOk("SETACL INBOX " + BOB + " " + rights);
+        TestClient client = selectInbox(otherServer, BOB);
+        client.requireOk("SELECT " + SHARED);
+        return client;
+    }
+}

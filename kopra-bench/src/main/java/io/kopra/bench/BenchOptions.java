@@ -313,7 +313,8 @@ public final class BenchOptions {
         return Duration.ofSeconds(timeoutSeconds);
     }
 
-    private static void checkRange(String optionName, double value, double min, double max) {
+    /** Throws an IllegalArgumentException that names the option unless {@code min <= value <= max}. */
+    public static void checkRange(String optionName, double value, double min, double max) {
         if (!(value >= min && value <= max)) {
             throw new IllegalArgumentException("%s must be between %s and %s, but is %s"
                     .formatted(optionName, formatNumber(min), formatNumber(max), formatNumber(value)));

@@ -31,6 +31,7 @@ import io.kopra.server.rpc.StatusCollector;
 import io.kopra.server.security.NodeTls;
 import io.kopra.storage.DataDamageException;
 import io.kopra.storage.DiskStorage;
+import io.kopra.storage.StorageEnvironment;
 import io.kopra.storage.StorageStatistics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -78,11 +79,11 @@ final class NodeInstance {
      * @param failureHandler called on any thread, maybe more than once, when the node can no longer run
      * @throws DataDamageException if the data must be set aside
      */
-    static NodeInstance startInstance(NodeConfig config, NodeResources resources, Consumer<Throwable> failureHandler)
+    static NodeInstance startInstance(NodeConfig config, NodeResources resources, StorageEnvironment storageEnvironment, Consumer<Throwable> failureHandler)
             throws IOException {
         Reactor reactor = new Reactor(config.protocol().iterationInterval(), failureHandler);
         try {
-            return new NodeInstance(config, resources, failureHandler, reactor);
+            return new NodeInstance(config, resources, storageEnvironment, failureHandler, reactor);
         } catch (IOException | RuntimeException e) {
             reactor.cancelStart();
             throw e;
@@ -90,7 +91,7 @@ final class NodeInstance {
     }
 
     private NodeInstance(
-            NodeConfig config, NodeResources resources, Consumer<Throwable> failureHandler, Reactor reactor)
+            NodeConfig config, NodeResources resources, StorageEnvironment storageEnvironment, Consumer<Throwable> failureHandler, Reactor reactor)
             throws IOException {
         this.resources = resources;
         this.failureHandler = failureHandler;
@@ -108,6 +109,7 @@ final class NodeInstance {
         storage = DiskStorage.open(
                 resources.getDataDirectory(),
                 config.storage().createSettings(Runtime.getRuntime().maxMemory()),
+                storageEnvironment,
                 callback -> reactor.submitEvent(Priority.STORAGE, callback),
                 this::reportFailure);
         try {

@@ -37,7 +37,7 @@ public final class NodeProcess {
     }
 
     /** Replaces the JVM-wide defaults that do not suit a node. It must precede the first name lookup. */
-    static void configureLibraries() {
+    public static void configureLibraries() {
         // Netty's default records a stack trace for one buffer in 128, which took 4% of the I/O thread's time.
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         // With the defaults of 30 s and 10 s, a peer that returns at a new IP address stays unreachable for that long.
@@ -46,7 +46,7 @@ public final class NodeProcess {
     }
 
     /** Stops at once, with no shutdown hook: after a failed sync or a violated invariant, nothing more may be written. */
-    static void haltProcess(Throwable failure) {
+    public static void haltProcess(Throwable failure) {
         try {
             String threadName = Thread.currentThread().getName();
             LOGGER.log(Level.SEVERE, "Halting after a fatal error on thread " + threadName + ": " + failure, failure);

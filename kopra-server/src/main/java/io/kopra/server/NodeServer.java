@@ -4,6 +4,8 @@ import io.kopra.server.config.NodeConfig;
 import io.kopra.server.security.NodeTls;
 import io.kopra.storage.DataDamageException;
 import io.kopra.storage.OpenDirectory;
+import io.kopra.storage.StorageEnvironment;
+import io.kopra.storage.StorageStatistics;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -23,6 +25,7 @@ public final class NodeServer implements AutoCloseable {
     private static final Duration CERTIFICATE_RELOAD_INTERVAL = Duration.ofSeconds(5);
 
     private final NodeConfig config;
+    private final StorageEnvironment storageEnvironment;
     private final Consumer<Throwable> fatalErrorHandler;
     private final NodeResources resources;
 
@@ -35,10 +38,11 @@ public final class NodeServer implements AutoCloseable {
 
     private volatile @Nullable NodeInstance instance;
 
-    private NodeServer(NodeConfig config, Consumer<Throwable> fatalErrorHandler) throws IOException {
+    private NodeServer(NodeConfig config, StorageEnvironment storageEnvironment, Consumer<Throwable> fatalErrorHandler) throws IOException {
         this.config = config;
+        this.storageEnvironment = storageEnvironment;
         this.fatalErrorHandler = fatalErrorHandler;
-        resources = new NodeResources(config, () -> findInstance().map(NodeInstance::getStorageStatistics));
+        resources = new NodeResources(config, this::readStorageStatistics);
     }
 
     /**
@@ -53,7 +57,12 @@ public final class NodeServer implements AutoCloseable {
 
     /** As {@link #start(NodeConfig)}, but a fatal error stops only the node, and goes to {@code fatalErrorHandler}. */
     public static NodeServer start(NodeConfig config, Consumer<Throwable> fatalErrorHandler) throws IOException {
-        NodeServer server = new NodeServer(config, fatalErrorHandler);
+        return start(config, StorageEnvironment.SYSTEM, fatalErrorHandler);
+    }
+
+    /** As {@link #start(NodeConfig, Consumer)}, with the files, the clock and the sizes of {@code storageEnvironment}. */
+    public static NodeServer start(NodeConfig config, StorageEnvironment storageEnvironment, Consumer<Throwable> fatalErrorHandler) throws IOException {
+        NodeServer server = new NodeServer(config, storageEnvironment, fatalErrorHandler);
         try {
             server.startInstance();
         } catch (IOException e) {
@@ -98,6 +107,11 @@ public final class NodeServer implements AutoCloseable {
         }
     }
 
+    /** Returns nothing while the storage opens or closes. Any thread may call this. */
+    public Optional<StorageStatistics> readStorageStatistics() {
+        return findInstance().map(NodeInstance::getStorageStatistics);
+    }
+
     /** Returns nothing while an instance starts or stops. */
     Optional<NodeInstance> findInstance() {
         return Optional.ofNullable(instance);
@@ -115,7 +129,7 @@ public final class NodeServer implements AutoCloseable {
     private void createInstance() throws IOException {
         AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
         instanceFailure = firstFailure;
-        instance = NodeInstance.startInstance(config, resources, failure -> {
+        instance = NodeInstance.startInstance(config, resources, storageEnvironment, failure -> {
             if (!firstFailure.compareAndSet(null, failure)) {
                 return;
             }

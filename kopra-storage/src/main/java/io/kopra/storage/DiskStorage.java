@@ -4,7 +4,6 @@ import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.storage.groupstore.GroupStore;
-import io.kopra.storage.wal.LocalWalDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -80,10 +79,21 @@ public final class DiskStorage implements Storage, Closeable {
             Executor loopExecutor,
             Consumer<Throwable> fatalErrorHandler)
             throws IOException {
+        return open(directory, settings, StorageEnvironment.SYSTEM, loopExecutor, fatalErrorHandler);
+    }
+
+    /** Opens or creates the storage with the files, the clock and the sizes of {@code environment}. */
+    public static DiskStorage open(
+            DataDirectory directory,
+            StorageSettings settings,
+            StorageEnvironment environment,
+            Executor loopExecutor,
+            Consumer<Throwable> fatalErrorHandler)
+            throws IOException {
         ReadFailureRecord readFailures = new ReadFailureRecord(directory);
         readFailures.checkRecordedFile();
         try {
-            return openFiles(directory, settings, loopExecutor, failure -> {
+            return openFiles(directory, settings, environment, loopExecutor, failure -> {
                 readFailures.recordFailure(failure);
                 fatalErrorHandler.accept(failure);
             });
@@ -96,6 +106,7 @@ public final class DiskStorage implements Storage, Closeable {
     private static DiskStorage openFiles(
             DataDirectory directory,
             StorageSettings settings,
+            StorageEnvironment environment,
             Executor loopExecutor,
             Consumer<Throwable> fatalErrorHandler)
             throws IOException {
@@ -105,6 +116,7 @@ public final class DiskStorage implements Storage, Closeable {
         LocalStore store = LocalStore.open(
                 directory,
                 settings.memoryBytes(),
+LocalStore.createFreeBytesSupplier(directory), environment,
                 failure -> readFailureListener.get().accept(failure));
         try {
             DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(
@@ -113,7 +125,7 @@ public final class DiskStorage implements Storage, Closeable {
                     settings.diskReserveBytes());
             diskSpace.refreshState();
             StorageEngine engine = StorageEngine.open(
-                    new LocalWalDirectory(directory.createWalDirectory(), settings.usesDirectIo()),
+                    environment.openWalDirectory(directory.createWalDirectory(), settings.usesDirectIo()),
                     store.groups(),
                     settings.wal(),
                     new SecureRandom().nextLong());

@@ -1,18 +1,15 @@
 package io.kopra.storage;
 
 import io.kopra.storage.groupstore.GroupStore;
-import io.kopra.storage.groupstore.GroupStoreSettings;
 import io.kopra.storage.groupstore.NativeMemory;
 import io.kopra.storage.groupstore.StoreResources;
 import io.kopra.storage.groupstore.StoreStatistics;
 import io.kopra.storage.rocks.RocksIndex;
 import io.kopra.storage.rocks.RocksLibrary;
 import io.kopra.storage.rocks.RowMigration;
-import io.kopra.storage.wal.LocalWalDirectory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.InstantSource;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -23,7 +20,7 @@ record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
     /** Opens or creates the store, and migrates one of format 1, which may take long. */
     static LocalStore open(DataDirectory directory, long memoryBytes, Consumer<Throwable> readFailureListener)
             throws IOException {
-        return open(directory, memoryBytes, createFreeBytesSupplier(directory), readFailureListener);
+        return open(directory, memoryBytes, createFreeBytesSupplier(directory), StorageEnvironment.SYSTEM, readFailureListener);
     }
 
     static LongSupplier createFreeBytesSupplier(DataDirectory directory) throws IOException {
@@ -31,7 +28,7 @@ record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
     }
 
     static LocalStore open(
-            DataDirectory directory, long memoryBytes, LongSupplier freeBytes, Consumer<Throwable> readFailureListener)
+            DataDirectory directory, long memoryBytes, LongSupplier freeBytes, StorageEnvironment environment, Consumer<Throwable> readFailureListener)
             throws IOException {
         RocksLibrary.loadLibrary(directory.getOpenPath());
         boolean isFormatRaised = directory.needsMigration();
@@ -49,13 +46,13 @@ record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
         GroupStore groups = null;
         try {
             groups = GroupStore.open(
-                    GroupStoreSettings.fromMemory(memoryBytes - indexMemoryBytes),
+                    environment.createStoreSettings(memoryBytes - indexMemoryBytes),
                     new StoreResources(
-                            LocalWalDirectory.createForSyncedFiles(pagesPath),
+                            environment.openPageDirectory(pagesPath),
                             freeBytes,
                             index,
                             new NativeMemory(pagesPath.resolve("spill")),
-                            InstantSource.system(),
+                            environment.getClock(),
                             task -> Thread.ofPlatform()
                                     .name("kopra-checkpoint-helper")
                                     .daemon()

@@ -112,7 +112,7 @@ public record BenchResult(
 
     @JsonProperty("is_verified")
     public boolean isVerified() {
-        return verification.violationCount() == 0 && verification.unreadableGroupCount() == 0;
+        return verification.hasPassed();
     }
 
     private double divideByServerCores(double ratePerSecond) {

@@ -15,4 +15,8 @@ public record Verification(
         long checkedReadCount,
         long unknownOutcomeCount,
         long violationCount,
-        List<String> problems) {}
+        List<String> problems) {
+    public boolean hasPassed() {
+        return violationCount == 0 && unreadableGroupCount == 0;
+    }
+}

@@ -22,7 +22,7 @@ public record GroupSet(String prefix, int firstNumber, int count, Homes homes) {
         return new GroupSet(prefix, firstNumber, endNumber - firstNumber, homes);
     }
 
-    String formatId(int group) {
+    public String formatId(int group) {
         return prefix + (firstNumber + group);
     }
 
@@ -36,7 +36,7 @@ public record GroupSet(String prefix, int firstNumber, int count, Homes homes) {
         return homes.getHome(number + number / GROUPS_PER_BUSY_GROUP);
     }
 
-    boolean isBusy(int group) {
+    public boolean isBusy(int group) {
         return (firstNumber + group) % GROUPS_PER_BUSY_GROUP == 0;
     }
 

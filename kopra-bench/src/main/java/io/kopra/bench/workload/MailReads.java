@@ -40,7 +40,10 @@ final class MailReads {
     }
 
     void startRead(int group, long arrivalNanos) {
-        Operation operation = chooseOperation();
+        startRead(chooseOperation(), group, arrivalNanos);
+    }
+
+    void startRead(Operation operation, int group, long arrivalNanos) {
         int home = groups.getHome(group);
 
         int site = traffic.chooseClientSite(home, REMOTE_FRACTION, random);

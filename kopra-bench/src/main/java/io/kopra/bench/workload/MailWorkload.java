@@ -7,6 +7,7 @@ import static io.kopra.bench.workload.GroupLedger.Field.LAST_UID;
 import static io.kopra.bench.workload.GroupLedger.Field.SEQUENCE;
 
 import io.kopra.api.KopraException;
+import io.kopra.bench.measure.Operation;
 import io.kopra.client.TransactionResult;
 import io.kopra.mail.Actions;
 import io.kopra.mail.MailClient;
@@ -23,7 +24,7 @@ import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /** The main job: preloaded mailboxes, and four current reads for each write. */
-final class MailWorkload implements Workload {
+public final class MailWorkload implements Workload {
     private static final double WRITE_FRACTION = 0.2;
     private static final double LOG_SIZE_DEVIATION = 0.6;
     private static final int MIN_BUSY_MESSAGE_COUNT = 50;
@@ -75,6 +76,24 @@ final class MailWorkload implements Workload {
                 reads.startRead(chooser.chooseGroup(), arrivalNanos);
             }
         };
+    }
+
+    /** Like {@link #createSource}, without the reads. */
+    public LongConsumer createWriteSource(RandomGenerator random, double ratePerSecond) {
+        BurstyChooser chooser = new BurstyChooser(groups, random, ratePerSecond);
+        MailWrites writes = new MailWrites(context, variant, ledger, random);
+        return arrivalNanos -> {
+            // The omitted reads advance the bursts, so that a burst has as many writes as in the full traffic.
+            while (random.nextDouble() >= WRITE_FRACTION) {
+                chooser.chooseGroup();
+            }
+            writes.startWrite(chooser.chooseGroup(), arrivalNanos);
+        };
+    }
+
+    /** Starts one verified read of the group with index {@code group}. */
+    public void startRead(Operation operation, int group, RandomGenerator random) {
+        new MailReads(context, variant, ledger, random).startRead(operation, group, System.nanoTime());
     }
 
     private int advanceCycle() {

@@ -43,10 +43,14 @@ public final class BenchCommand implements KopraCommand {
     static CommandResult describeResult(BenchResult result) {
         CommandResult output = CommandResult.createSuccess(
                 JsonParser.parseString(ResultJson.formatResult(result)), ResultText.formatResult(result));
-        if (result.isVerified()) {
+        return applyVerification(output, result.verification());
+    }
+
+    /** Returns {@code output}, as a failure unless {@code verification} has passed. */
+    static CommandResult applyVerification(CommandResult output, Verification verification) {
+        if (verification.hasPassed()) {
             return output;
         }
-        Verification verification = result.verification();
         return output.withError(
                 ExitStatus.FAILURE,
                 new CommandError(

@@ -11,9 +11,6 @@ import java.util.stream.Stream;
 
 /** Chooses the victims: segments whose live pages a checkpoint moves, so that their files can be deleted. */
 final class CleaningPolicy {
-    /** Every segment is rewritten at this age, which bounds how long deleted rows stay on the disk. */
-    static final Duration MAX_AGE = Duration.ofDays(5);
-
     /** Garbage in a younger segment does not count, because more of its pages are about to be replaced. */
     static final Duration MIN_AGE = Duration.ofMinutes(2);
 
@@ -63,7 +60,7 @@ final class CleaningPolicy {
         boolean isDue = addGarbageVictims(segments, nowMillis, isDiskFull, victims);
         List<Segment> expired = Stream.concat(
                         segments.stream()
-                                .filter(segment -> getAgeMillis(segment, nowMillis) > MAX_AGE.toMillis())
+                                .filter(segment -> getAgeMillis(segment, nowMillis) > settings.erasurePeriod().toMillis())
                                 .limit(MAX_EXPIRED_COUNT),
                         segments.stream().filter(Segment::needsErasure))
                 .toList();

@@ -103,7 +103,7 @@ class GroupStoreTest {
             fixture.store.startErasure();
             assertThat(fixture.store.isErasureComplete()).isFalse();
         } else {
-            fixture.runMaintenanceAfter(CleaningPolicy.MAX_AGE, false);
+            fixture.runMaintenanceAfter(GroupStoreSettings.DEFAULT_ERASURE_PERIOD, false);
         }
         for (int count = 0; count < 10; count++) {
             fixture.runMaintenanceAfter(Duration.ofSeconds(5), false);
@@ -179,7 +179,7 @@ class GroupStoreTest {
         putRows(0, 3);
         fixture.store.writeCheckpoint();
         Arrays.fill(fixture.directory.getContent(fixture.directory.listFiles().getFirst()), (byte) 1);
-        assertThatThrownBy(() -> fixture.runMaintenanceAfter(CleaningPolicy.MAX_AGE.plusDays(1), false))
+        assertThatThrownBy(() -> fixture.runMaintenanceAfter(GroupStoreSettings.DEFAULT_ERASURE_PERIOD.plusDays(1), false))
                 .isInstanceOf(DataDamageException.class);
 
         assertThatThrownBy(() -> putRows(3, 4))

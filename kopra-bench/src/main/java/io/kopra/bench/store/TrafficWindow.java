@@ -1,0 +1,35 @@
+package io.kopra.bench.store;
+
+/**
+ * The costs of one interval of traffic.
+ *
+ * @param ageDays the store's clock at the end
+ * @param stalledFraction the part of {@code seconds} in which the generator waited for a checkpoint
+ */
+public record TrafficWindow(
+        double ageDays,
+        double seconds,
+        double stalledFraction,
+        long commitCount,
+        double pageBytesPerCommit,
+        double indexBytesPerCommit,
+        double checkpointReadsPerCommit,
+        double pageSyncsPerCommit,
+        double garbageGrowthBytesPerCommit,
+        double requestReadsPerTransaction,
+        double cpuMicrosPerTransaction,
+        long fileBytes,
+        long garbageBytes) {
+    private static final double STEADY_TOLERANCE = 0.05;
+
+    /** Returns whether cleaning frees the garbage that is created, at a cost that has stopped changing. */
+    boolean isSteadyAfter(TrafficWindow previous) {
+        double toleranceBytes = STEADY_TOLERANCE * pageBytesPerCommit;
+        return Math.abs(garbageGrowthBytesPerCommit) <= toleranceBytes
+                && Math.abs(pageBytesPerCommit - previous.pageBytesPerCommit) <= toleranceBytes;
+    }
+
+    double getCommitsPerSecond() {
+        return commitCount / seconds;
+    }
+}

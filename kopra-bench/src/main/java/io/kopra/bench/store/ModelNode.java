@@ -26,8 +26,12 @@ public interface ModelNode {
     /** Returns whether the node has ever been started in another mode than {@link Mode#LOADING}. */
     boolean isLoaded();
 
-    /** Stops the node if it runs, and starts it with empty caches and counters. */
-    void restartNode(Mode mode) throws IOException, InterruptedException;
+    /**
+     * Stops the node if it runs, and starts it with empty caches and counters.
+     *
+     * @param checkpointScaleFactor divides the memtable and the file size; the cache always has the model's scale
+     */
+    void restartNode(Mode mode, int checkpointScaleFactor) throws IOException;
 
     Duration getErasurePeriod();
 

@@ -44,12 +44,12 @@ final class ModelTraffic {
         });
     }
 
-    TrafficWindow runWrites(Duration modelTime) throws IOException, InterruptedException {
-        return runSource(workload.createWriteSource(random, getTransactionsPerSecond()), modelTime);
+    TrafficWindow runWrites(String label, Duration modelTime) throws IOException, InterruptedException {
+        return runSource(label, workload.createWriteSource(random, getTransactionsPerSecond()), modelTime);
     }
 
-    TrafficWindow runReadsAndWrites(Duration modelTime) throws IOException, InterruptedException {
-        return runSource(workload.createSource(random, getTransactionsPerSecond()), modelTime);
+    TrafficWindow runReadsAndWrites(String label, Duration modelTime) throws IOException, InterruptedException {
+        return runSource(label, workload.createSource(random, getTransactionsPerSecond()), modelTime);
     }
 
     void runRead(Operation operation, int group) throws IOException, InterruptedException {
@@ -62,7 +62,7 @@ final class ModelTraffic {
         return model.getCommitsPerSecond() * TRANSACTIONS_PER_COMMIT;
     }
 
-    private TrafficWindow runSource(LongConsumer source, Duration modelTime) throws IOException, InterruptedException {
+    private TrafficWindow runSource(String label, LongConsumer source, Duration modelTime) throws IOException, InterruptedException {
         NodeSample start = node.readSample();
         long startNanos = System.nanoTime();
         long stalledNanos = 0;
@@ -83,7 +83,7 @@ final class ModelTraffic {
         long elapsedNanos = System.nanoTime() - startNanos;
         NodeSample end = node.readSample();
         double commits = commitCount.doubleValue();
-        return new TrafficWindow(
+        return new TrafficWindow(label,
                 node.getAge().toSeconds() / 86_400.0,
                 elapsedNanos / 1e9,
                 (double) stalledNanos / elapsedNanos,

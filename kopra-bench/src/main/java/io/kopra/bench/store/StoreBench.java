@@ -11,6 +11,7 @@ import io.kopra.bench.store.ModelNode.DiskDelay;
 import io.kopra.bench.store.ModelNode.Mode;
 import io.kopra.bench.store.StoreCosts.ColdReads;
 import io.kopra.bench.store.StoreCosts.CommitRates;
+import io.kopra.bench.store.StoreCosts.GroupRead;
 import io.kopra.bench.workload.GroupSet;
 import io.kopra.bench.workload.GroupSweeper;
 import io.kopra.bench.workload.Homes;
@@ -31,14 +32,16 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** Loads a scale model, ages it until cleaning is steady, and then through an erasure period. It measures after each phase. */
 public final class StoreBench {
     static final int WINDOWS_PER_ERASURE_PERIOD = 12;
 
     /** A timed measurement has this fraction of a window's commits. */
-    private static final int MEASUREMENTS_PER_WINDOW = 8;
+    private static final int MEASUREMENTS_PER_WINDOW = 4;
 
+    private static final int WARMUP_MEASUREMENT_COUNT = 3;
     private static final int LOAD_CONCURRENCY = 8;
     private static final int TIMEOUT_SECONDS = 60;
 
@@ -71,7 +74,7 @@ public final class StoreBench {
         workloadOptions.timeoutSeconds = TIMEOUT_SECONDS;
         workloadOptions.medianMessageCount = model.medianMessageCount();
         workloadOptions.reusesGroups = node.isLoaded();
-        node.restartNode(node.isLoaded() ? Mode.WITHOUT_ERASURE : Mode.LOADING);
+        node.restartNode(node.isLoaded() ? Mode.WITHOUT_ERASURE : Mode.LOADING, options.scaleFactor);
 
         List<String> siteNames = List.of(ModelNode.SITE_NAME);
         ClientConfig config = createClientConfig(node);
@@ -97,12 +100,12 @@ public final class StoreBench {
     private StoreBenchResult runPhases() throws IOException, InterruptedException {
         workload.loadGroups();
         if (!node.isLoaded()) {
-            node.restartNode(Mode.WITHOUT_ERASURE);
+            node.restartNode(Mode.WITHOUT_ERASURE, options.scaleFactor);
         }
         List<TrafficWindow> windows = new ArrayList<>();
         boolean isSteady = false;
         while (windows.size() < (isSteady ? options.minAgingWindowCount : options.maxAgingWindowCount)) {
-            TrafficWindow window = reportWindow("Aging", traffic.runWrites(windowTime));
+            TrafficWindow window = reportWindow(traffic.runWrites("Aging", windowTime));
             isSteady = !windows.isEmpty() && window.isSteadyAfter(windows.getLast());
             windows.add(window);
         }
@@ -112,7 +115,7 @@ public final class StoreBench {
     }
 
     private StoreCosts runErasurePhase() throws IOException, InterruptedException {
-        node.restartNode(Mode.WITH_ERASURE);
+        node.restartNode(Mode.WITH_ERASURE, options.scaleFactor);
         Duration timeToFirstExpiry = node.getErasurePeriod().minus(node.getAge());
         if (timeToFirstExpiry.isPositive()) {
             node.advanceClock(timeToFirstExpiry);
@@ -120,7 +123,7 @@ public final class StoreBench {
         Map<String, Long> initialSizesByName = node.listFileSizes();
         List<TrafficWindow> windows = new ArrayList<>();
         while (windows.size() < options.erasureWindowCount) {
-            windows.add(reportWindow("Erasing", traffic.runWrites(windowTime)));
+            windows.add(reportWindow(traffic.runWrites("Erasing", windowTime)));
         }
         return measureCosts(Mode.WITH_ERASURE, windows, 0, computeOverdueBytes(initialSizesByName, node.listFileSizes().keySet(), windows.size()));
     }
@@ -134,18 +137,24 @@ public final class StoreBench {
     /** Takes the costs of a commit from the {@code windows} from {@code firstMeasuredIndex} on, and measures the others. */
     private StoreCosts measureCosts(Mode mode, List<TrafficWindow> windows, int firstMeasuredIndex, double overdueBytes) throws IOException, InterruptedException {
         List<TrafficWindow> measured = windows.subList(firstMeasuredIndex, windows.size());
-        Duration measurementTime = windowTime.dividedBy(MEASUREMENTS_PER_WINDOW);
-        reportWindow("Warming up reads", traffic.runReadsAndWrites(measurementTime.multipliedBy(2)));
-        TrafficWindow mixed = reportWindow("Reads and writes", traffic.runReadsAndWrites(measurementTime));
-        CommitRates rates = new CommitRates(
-                measureCommitRate("Read and sync delay", options.syncDelayMicros, measurementTime),
-                measureCommitRate("Read delay", 0, measurementTime),
-                computeMean(measured, TrafficWindow::getCommitsPerSecond));
-
-        node.restartNode(mode);
+        // The fixed costs of a checkpoint and of a file would dominate the times at the model's own scale.
+        node.restartNode(mode, Math.min(options.scaleFactor, options.timingScaleFactor));
+        long fileBytes = windows.getLast().fileBytes();
         ColdReads coldReads = probes.measureColdReads();
-        workload.verifyGroups();
         long[] rowBytesByGroup = probes.measureRowBytes();
+        GroupRead groupRead = probes.measureGroupRead(rowBytesByGroup, options.readDelayMicros);
+
+        Duration measurementTime = windowTime.dividedBy(MEASUREMENTS_PER_WINDOW);
+        reportWindow(traffic.runReadsAndWrites("Warm-up", measurementTime.multipliedBy(WARMUP_MEASUREMENT_COUNT)));
+        TrafficWindow mixed = reportWindow(traffic.runReadsAndWrites("Reads and writes", measurementTime));
+        TrafficWindow withoutDelay = reportWindow(traffic.runWrites("No delay", measurementTime));
+        node.setDiskDelay(new DiskDelay(options.readDelayMicros, 0));
+        TrafficWindow withReadDelay = reportWindow(traffic.runWrites("Read delay", measurementTime));
+        node.setDiskDelay(new DiskDelay(options.readDelayMicros, options.syncDelayMicros));
+        TrafficWindow withBothDelays = reportWindow(traffic.runWrites("Read and sync delay", measurementTime));
+        node.setDiskDelay(DiskDelay.NONE);
+        workload.verifyGroups();
+
         double overdueBytesPerCommit = overdueBytes / measured.stream().mapToLong(TrafficWindow::commitCount).sum();
         return new StoreCosts(
                 computeMean(measured, TrafficWindow::pageBytesPerCommit) + overdueBytesPerCommit,
@@ -155,21 +164,13 @@ public final class StoreBench {
                 coldReads,
                 mixed.cpuMicrosPerTransaction(),
                 mixed.requestReadsPerTransaction(),
-                rates,
-                probes.measureGroupRead(rowBytesByGroup, options.readDelayMicros),
-                (double) node.readSample().fileBytes() / Arrays.stream(rowBytesByGroup).sum(),
-                windows);
+new CommitRates(withBothDelays.getCommitsPerSecond(), withReadDelay.getCommitsPerSecond(), withoutDelay.getCommitsPerSecond()), groupRead,
+                (double) fileBytes / Arrays.stream(rowBytesByGroup).sum(),
+Stream.concat(windows.stream(), Stream.of(mixed, withoutDelay, withReadDelay, withBothDelays)).toList());
     }
 
-    private double measureCommitRate(String label, int syncDelayMicros, Duration modelTime) throws IOException, InterruptedException {
-        node.setDiskDelay(new DiskDelay(options.readDelayMicros, syncDelayMicros));
-        TrafficWindow window = reportWindow(label, traffic.runWrites(modelTime));
-        node.setDiskDelay(DiskDelay.NONE);
-        return window.getCommitsPerSecond();
-    }
-
-    private TrafficWindow reportWindow(String label, TrafficWindow window) {
-        progressPrinter.accept(label + ": " + StoreBenchText.formatWindow(window));
+    private TrafficWindow reportWindow(TrafficWindow window) {
+        progressPrinter.accept(StoreBenchText.formatWindow(window));
         return window;
     }
 

@@ -20,6 +20,9 @@ public final class StoreBenchOptions {
     @Option(names = "--scale", paramLabel = "FACTOR", description = "Divides the groups, cache, memtable and file size of a node with 1.7 TB and 16 GiB. Default: ${DEFAULT-VALUE}.")
     public int scaleFactor = 1_024;
 
+    @Option(names = "--timing-scale", paramLabel = "FACTOR", description = "The highest divisor of the memtable and file size while CPU and commit rates are measured. Default: ${DEFAULT-VALUE}.")
+    public int timingScaleFactor = 128;
+
     @Option(names = "--median-messages", paramLabel = "N", description = "Median of the loaded mailbox sizes. Default: 1100; mail-bodies: 34.")
     public @Nullable Integer medianMessageCount;
 
@@ -50,6 +53,7 @@ public final class StoreBenchOptions {
         int sizeFactor = workload == WorkloadKind.MAIL ? 1 : BODIES_SIZE_FACTOR;
         ScaleModel model = new ScaleModel(workload, scaleFactor, requireNonNullElse(medianMessageCount, 1_100 / sizeFactor), requireNonNullElse(realCommitsPerSecond, 2_250 / sizeFactor));
         checkRange("--scale", scaleFactor, 1, 4_096);
+        checkRange("--timing-scale", timingScaleFactor, 1, 4_096);
         checkRange("--median-messages", model.medianMessageCount(), 1, 100_000);
         checkRange("--real-commit-rate", model.realCommitsPerSecond(), 1, 1e6);
         checkRange("--min-aging-windows", minAgingWindowCount, 1, 10_000);

@@ -32,8 +32,8 @@ public record StoreBenchText(StoreBenchResult result) {
     static String formatWindow(TrafficWindow window) {
         return String.format(
                 Locale.ROOT,
-                "day %.1f, %,d MB, %.1f%% garbage, %,.0f commits/s, %.0f%% stalled; for each commit %.2f KB of pages, %.2f checkpoint reads",
-                window.ageDays(),
+                "%s: day %.1f, %,d MB, %.1f%% garbage, %,.0f commits/s, %.0f%% stalled; for each commit %.2f KB of pages, %.2f checkpoint reads",
+window.label(), window.ageDays(),
                 window.fileBytes() / 1_000_000,
                 100.0 * window.garbageBytes() / window.fileBytes(),
                 window.getCommitsPerSecond(),

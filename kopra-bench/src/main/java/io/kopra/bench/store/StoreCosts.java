@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param pageBytesPerCommit includes {@code overdueBytesPerCommit}
  * @param overdueBytesPerCommit the size of the files that erasure should have rewritten during the phase, and has not
+ * @param windows those of the phase, followed by the timed ones
  */
 public record StoreCosts(
         double pageBytesPerCommit,

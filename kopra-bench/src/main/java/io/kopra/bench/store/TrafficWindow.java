@@ -7,6 +7,7 @@ package io.kopra.bench.store;
  * @param stalledFraction the part of {@code seconds} in which the generator waited for a checkpoint
  */
 public record TrafficWindow(
+        String label,
         double ageDays,
         double seconds,
         double stalledFraction,

@@ -22,12 +22,14 @@ final class ModelEnvironment implements StorageEnvironment {
     record Conditions(long ageMillis, DiskDelay delay) {}
 
     private final int scaleFactor;
+    private final int checkpointScaleFactor;
     private final Mode mode;
     private final IoMeter pageMeter = new IoMeter(this::getDelay);
     private volatile Conditions conditions;
 
-    ModelEnvironment(int scaleFactor, Mode mode, Conditions conditions) {
+    ModelEnvironment(int scaleFactor, int checkpointScaleFactor, Mode mode, Conditions conditions) {
         this.scaleFactor = scaleFactor;
+        this.checkpointScaleFactor = checkpointScaleFactor;
         this.mode = mode;
         this.conditions = conditions;
     }
@@ -57,7 +59,8 @@ final class ModelEnvironment implements StorageEnvironment {
 
     @Override
     public GroupStoreSettings createStoreSettings(long memoryBytes) {
-        GroupStoreSettings settings = GroupStoreSettings.fromMemory(ScaleModel.REAL_STORE_MEMORY_BYTES).divideSizes(scaleFactor);
+        GroupStoreSettings realSettings = GroupStoreSettings.fromMemory(ScaleModel.REAL_STORE_MEMORY_BYTES);
+ GroupStoreSettings settings = realSettings.divideSizes(checkpointScaleFactor).withCacheBytes(realSettings.cacheBytes() / scaleFactor);
         return switch (mode) {
             case LOADING -> settings.withMemtableBytes(LOADING_MEMTABLE_BYTES);
             case WITHOUT_ERASURE -> settings.withErasurePeriod(Duration.ofMillis(Long.MAX_VALUE));

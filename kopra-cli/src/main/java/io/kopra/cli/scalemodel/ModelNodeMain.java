@@ -34,7 +34,7 @@ public final class ModelNodeMain {
     private static final Duration STALL_POLL_INTERVAL = Duration.ofMillis(1);
 
     /** The only argument, in JSON. */
-    record Launch(String dataDirectory, String address, int scaleFactor, Mode mode, Conditions conditions) {}
+    record Launch(String dataDirectory, String address, int scaleFactor, int checkpointScaleFactor, Mode mode, Conditions conditions) {}
 
     record Request(Conditions conditions, boolean includesSample) {}
 
@@ -43,7 +43,7 @@ public final class ModelNodeMain {
     public static void main(String[] arguments) throws IOException, InterruptedException {
         Gson gson = new Gson();
         Launch launch = gson.fromJson(arguments[0], Launch.class);
-        ModelEnvironment environment = new ModelEnvironment(launch.scaleFactor(), launch.mode(), launch.conditions());
+        ModelEnvironment environment = new ModelEnvironment(launch.scaleFactor(), launch.checkpointScaleFactor(), launch.mode(), launch.conditions());
         NodeConfig config = NodeConfig.newBuilder(NODE_NAME, launch.address(), Path.of(launch.dataDirectory())).setStorageMemoryBytes(STORAGE_MEMORY_BYTES).build();
         NodeProcess.configureLibraries();
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> NodeProcess.haltProcess(failure));

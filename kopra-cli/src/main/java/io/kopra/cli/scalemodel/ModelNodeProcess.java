@@ -80,10 +80,10 @@ public final class ModelNodeProcess implements ModelNode, Closeable {
     }
 
     @Override
-    public void restartNode(Mode mode) throws IOException {
+    public void restartNode(Mode mode, int checkpointScaleFactor) throws IOException {
         isLoaded |= mode != Mode.LOADING;
         close();
-        process = new ProcessBuilder(createCommand(mode)).redirectError(ProcessBuilder.Redirect.appendTo(getLogFile())).start();
+        process = new ProcessBuilder(createCommand(mode, checkpointScaleFactor)).redirectError(ProcessBuilder.Redirect.appendTo(getLogFile())).start();
         sendRequest(false);
         if (!isLoaded) {
             initializeCluster();
@@ -141,14 +141,14 @@ public final class ModelNodeProcess implements ModelNode, Closeable {
         }
     }
 
-    private List<String> createCommand(Mode mode) {
+    private List<String> createCommand(Mode mode, int checkpointScaleFactor) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         // A node's default class path lacks kopra-bench. Standard output carries the responses, so the JVM must not log there.
         command.addAll(new NodeJvm(PROCESS_MEMORY_BYTES, Runtime.getRuntime().availableProcessors(), false)
                 .createOptions(List.of("--class-path=" + System.getProperty("java.class.path"), "-Xlog:disable", "-Xlog:all=warning:stderr")));
         command.add(ModelNodeMain.class.getName());
-        command.add(GSON.toJson(new ModelNodeMain.Launch(getDataDirectory().toString(), getAddress(), model.scaleFactor(), mode, getConditions())));
+        command.add(GSON.toJson(new ModelNodeMain.Launch(getDataDirectory().toString(), getAddress(), model.scaleFactor(), checkpointScaleFactor, mode, getConditions())));
         return command;
     }
 

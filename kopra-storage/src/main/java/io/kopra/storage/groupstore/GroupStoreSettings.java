@@ -44,6 +44,10 @@ public record GroupStoreSettings(int memtableBytes, long cacheBytes, int pageByt
         return new GroupStoreSettings(newMemtableBytes, cacheBytes, pageBytes, foldBytes, segmentBytes, erasurePeriod);
     }
 
+    public GroupStoreSettings withCacheBytes(long newCacheBytes) {
+        return new GroupStoreSettings(memtableBytes, newCacheBytes, pageBytes, foldBytes, segmentBytes, erasurePeriod);
+    }
+
     public GroupStoreSettings withErasurePeriod(Duration newErasurePeriod) {
         return new GroupStoreSettings(memtableBytes, cacheBytes, pageBytes, foldBytes, segmentBytes, newErasurePeriod);
     }

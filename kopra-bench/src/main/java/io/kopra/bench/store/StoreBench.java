@@ -41,6 +41,9 @@ public final class StoreBench {
     /** A timed measurement has this fraction of a window's commits. */
     private static final int MEASUREMENTS_PER_WINDOW = 4;
 
+    /** Groups that were loaded together fold together, so two windows can agree while the cost still rises. */
+    private static final int STEADY_WINDOW_COUNT = 3;
+
     private static final int WARMUP_MEASUREMENT_COUNT = 3;
     private static final int LOAD_CONCURRENCY = 8;
     private static final int TIMEOUT_SECONDS = 60;
@@ -74,7 +77,7 @@ public final class StoreBench {
         workloadOptions.timeoutSeconds = TIMEOUT_SECONDS;
         workloadOptions.medianMessageCount = model.medianMessageCount();
         workloadOptions.reusesGroups = node.isLoaded();
-        node.restartNode(node.isLoaded() ? Mode.WITHOUT_ERASURE : Mode.LOADING, options.scaleFactor);
+        node.restartNode(node.isLoaded() ? Mode.WITHOUT_ERASURE : Mode.LOADING, options.getCheckpointScaleFactor());
 
         List<String> siteNames = List.of(ModelNode.SITE_NAME);
         ClientConfig config = createClientConfig(node);
@@ -100,22 +103,22 @@ public final class StoreBench {
     private StoreBenchResult runPhases() throws IOException, InterruptedException {
         workload.loadGroups();
         if (!node.isLoaded()) {
-            node.restartNode(Mode.WITHOUT_ERASURE, options.scaleFactor);
+            node.restartNode(Mode.WITHOUT_ERASURE, options.getCheckpointScaleFactor());
         }
         List<TrafficWindow> windows = new ArrayList<>();
         boolean isSteady = false;
         while (windows.size() < (isSteady ? options.minAgingWindowCount : options.maxAgingWindowCount)) {
             TrafficWindow window = reportWindow(traffic.runWrites("Aging", windowTime));
-            isSteady = !windows.isEmpty() && window.isSteadyAfter(windows.getLast());
             windows.add(window);
+            isSteady = windows.size() >= STEADY_WINDOW_COUNT && windows.reversed().stream().limit(STEADY_WINDOW_COUNT).allMatch(other -> other.isSteadyWith(window));
         }
-        StoreCosts withoutErasure = measureCosts(Mode.WITHOUT_ERASURE, windows, Math.max(0, windows.size() - 2), 0);
+        StoreCosts withoutErasure = measureCosts(Mode.WITHOUT_ERASURE, windows, Math.max(0, windows.size() - STEADY_WINDOW_COUNT), 0);
         StoreCosts withErasure = options.erasureWindowCount == 0 ? null : runErasurePhase();
         return new StoreBenchResult(options.createModel(), new DiskDelay(options.readDelayMicros, options.syncDelayMicros), isSteady, withoutErasure, withErasure, findings.createVerification());
     }
 
     private StoreCosts runErasurePhase() throws IOException, InterruptedException {
-        node.restartNode(Mode.WITH_ERASURE, options.scaleFactor);
+        node.restartNode(Mode.WITH_ERASURE, options.getCheckpointScaleFactor());
         Duration timeToFirstExpiry = node.getErasurePeriod().minus(node.getAge());
         if (timeToFirstExpiry.isPositive()) {
             node.advanceClock(timeToFirstExpiry);
@@ -138,7 +141,7 @@ public final class StoreBench {
     private StoreCosts measureCosts(Mode mode, List<TrafficWindow> windows, int firstMeasuredIndex, double overdueBytes) throws IOException, InterruptedException {
         List<TrafficWindow> measured = windows.subList(firstMeasuredIndex, windows.size());
         // The fixed costs of a checkpoint and of a file would dominate the times at the model's own scale.
-        node.restartNode(mode, Math.min(options.scaleFactor, options.timingScaleFactor));
+        node.restartNode(mode, Math.min(options.getCheckpointScaleFactor(), options.timingScaleFactor));
         long fileBytes = windows.getLast().fileBytes();
         ColdReads coldReads = probes.measureColdReads();
         long[] rowBytesByGroup = probes.measureRowBytes();

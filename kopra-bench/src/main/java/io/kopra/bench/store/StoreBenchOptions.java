@@ -20,6 +20,9 @@ public final class StoreBenchOptions {
     @Option(names = "--scale", paramLabel = "FACTOR", description = "Divides the groups, cache, memtable and file size of a node with 1.7 TB and 16 GiB. Default: ${DEFAULT-VALUE}.")
     public int scaleFactor = 1_024;
 
+    @Option(names = "--checkpoint-scale", paramLabel = "FACTOR", description = "Divides the memtable and file size instead of --scale. A lower factor ages faster, but a checkpoint then has more commits of each group than on the real node. Default: --scale.")
+    public @Nullable Integer checkpointScaleFactor;
+
     @Option(names = "--timing-scale", paramLabel = "FACTOR", description = "The highest divisor of the memtable and file size while CPU and commit rates are measured. Default: ${DEFAULT-VALUE}.")
     public int timingScaleFactor = 128;
 
@@ -30,7 +33,7 @@ public final class StoreBenchOptions {
     public @Nullable Integer realCommitsPerSecond;
 
     @Option(names = "--min-aging-windows", paramLabel = "N", description = "Windows of aging without erasure, even if cleaning is steady sooner. A window is 1/12 of the erasure period. Default: ${DEFAULT-VALUE}.")
-    public int minAgingWindowCount = 2;
+    public int minAgingWindowCount = 1;
 
     @Option(names = "--max-aging-windows", paramLabel = "N", description = "Windows after which aging ends, even if cleaning is not steady. Default: ${DEFAULT-VALUE}.")
     public int maxAgingWindowCount = 24;
@@ -53,6 +56,7 @@ public final class StoreBenchOptions {
         int sizeFactor = workload == WorkloadKind.MAIL ? 1 : BODIES_SIZE_FACTOR;
         ScaleModel model = new ScaleModel(workload, scaleFactor, requireNonNullElse(medianMessageCount, 1_100 / sizeFactor), requireNonNullElse(realCommitsPerSecond, 2_250 / sizeFactor));
         checkRange("--scale", scaleFactor, 1, 4_096);
+        checkRange("--checkpoint-scale", getCheckpointScaleFactor(), 1, scaleFactor);
         checkRange("--timing-scale", timingScaleFactor, 1, 4_096);
         checkRange("--median-messages", model.medianMessageCount(), 1, 100_000);
         checkRange("--real-commit-rate", model.realCommitsPerSecond(), 1, 1e6);
@@ -62,5 +66,9 @@ public final class StoreBenchOptions {
         checkRange("--read-delay", readDelayMicros, 0, 100_000);
         checkRange("--sync-delay", syncDelayMicros, 0, 100_000);
         return model;
+    }
+
+    int getCheckpointScaleFactor() {
+        return requireNonNullElse(checkpointScaleFactor, scaleFactor);
     }
 }

@@ -23,11 +23,11 @@ public record TrafficWindow(
         long garbageBytes) {
     private static final double STEADY_TOLERANCE = 0.05;
 
-    /** Returns whether cleaning frees the garbage that is created, at a cost that has stopped changing. */
-    boolean isSteadyAfter(TrafficWindow previous) {
+    /** Returns whether cleaning frees the garbage that is created, at the same cost as in {@code other}. */
+    boolean isSteadyWith(TrafficWindow other) {
         double toleranceBytes = STEADY_TOLERANCE * pageBytesPerCommit;
         return Math.abs(garbageGrowthBytesPerCommit) <= toleranceBytes
-                && Math.abs(pageBytesPerCommit - previous.pageBytesPerCommit) <= toleranceBytes;
+                && Math.abs(pageBytesPerCommit - other.pageBytesPerCommit) <= toleranceBytes;
     }
 
     double getCommitsPerSecond() {

@@ -31,11 +31,11 @@ class StoreBenchTest {
 
     @Test
     void isSteadyOnlyIfGarbageAndWrittenBytesAreConstant() {
-        TrafficWindow previous = createWindow(8_000, 0);
+        TrafficWindow other = createWindow(8_000, 0);
 
-        assertThat(createWindow(8_100, 50).isSteadyAfter(previous)).isTrue();
-        assertThat(createWindow(8_000, 900).isSteadyAfter(previous)).isFalse();
-        assertThat(createWindow(9_000, 0).isSteadyAfter(previous)).isFalse();
+        assertThat(createWindow(8_100, 50).isSteadyWith(other)).isTrue();
+        assertThat(createWindow(8_000, 900).isSteadyWith(other)).isFalse();
+        assertThat(createWindow(9_000, 0).isSteadyWith(other)).isFalse();
     }
 
     private static TrafficWindow createWindow(double pageBytesPerCommit, double garbageGrowthBytesPerCommit) {

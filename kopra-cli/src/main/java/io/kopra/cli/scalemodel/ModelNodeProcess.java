@@ -114,6 +114,7 @@ public final class ModelNodeProcess implements ModelNode, Closeable {
 
     @Override
     public NodeSample readSample() throws IOException {
+        saveState(); // A killed run then loses at most one window of its age.
         return GSON.fromJson(sendRequest(true), NodeSample.class);
     }
 
@@ -133,11 +134,15 @@ public final class ModelNodeProcess implements ModelNode, Closeable {
         process = null;
         stopped.getOutputStream().close();
         int exitStatus = stopped.onExit().join().exitValue();
-        if (isLoaded) {
-            Json.writeFile(directory.resolve(STATE_FILE_NAME), new SavedState(model, port, age.toMillis()));
-        }
+        saveState();
         if (exitStatus != 0) {
             throw new IOException("The node exited with status %d: see %s".formatted(exitStatus, getLogFile()));
+        }
+    }
+
+    private void saveState() throws IOException {
+        if (isLoaded) {
+            Json.writeFile(directory.resolve(STATE_FILE_NAME), new SavedState(model, port, age.toMillis()));
         }
     }
 

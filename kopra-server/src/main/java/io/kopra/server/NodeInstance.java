@@ -79,7 +79,11 @@ final class NodeInstance {
      * @param failureHandler called on any thread, maybe more than once, when the node can no longer run
      * @throws DataDamageException if the data must be set aside
      */
-    static NodeInstance startInstance(NodeConfig config, NodeResources resources, StorageEnvironment storageEnvironment, Consumer<Throwable> failureHandler)
+    static NodeInstance startInstance(
+            NodeConfig config,
+            NodeResources resources,
+            StorageEnvironment storageEnvironment,
+            Consumer<Throwable> failureHandler)
             throws IOException {
         Reactor reactor = new Reactor(config.protocol().iterationInterval(), failureHandler);
         try {
@@ -91,7 +95,11 @@ final class NodeInstance {
     }
 
     private NodeInstance(
-            NodeConfig config, NodeResources resources, StorageEnvironment storageEnvironment, Consumer<Throwable> failureHandler, Reactor reactor)
+            NodeConfig config,
+            NodeResources resources,
+            StorageEnvironment storageEnvironment,
+            Consumer<Throwable> failureHandler,
+            Reactor reactor)
             throws IOException {
         this.resources = resources;
         this.failureHandler = failureHandler;

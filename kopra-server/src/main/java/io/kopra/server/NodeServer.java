@@ -38,7 +38,8 @@ public final class NodeServer implements AutoCloseable {
 
     private volatile @Nullable NodeInstance instance;
 
-    private NodeServer(NodeConfig config, StorageEnvironment storageEnvironment, Consumer<Throwable> fatalErrorHandler) throws IOException {
+    private NodeServer(NodeConfig config, StorageEnvironment storageEnvironment, Consumer<Throwable> fatalErrorHandler)
+            throws IOException {
         this.config = config;
         this.storageEnvironment = storageEnvironment;
         this.fatalErrorHandler = fatalErrorHandler;
@@ -61,7 +62,9 @@ public final class NodeServer implements AutoCloseable {
     }
 
     /** As {@link #start(NodeConfig, Consumer)}, with the files, the clock and the sizes of {@code storageEnvironment}. */
-    public static NodeServer start(NodeConfig config, StorageEnvironment storageEnvironment, Consumer<Throwable> fatalErrorHandler) throws IOException {
+    public static NodeServer start(
+            NodeConfig config, StorageEnvironment storageEnvironment, Consumer<Throwable> fatalErrorHandler)
+            throws IOException {
         NodeServer server = new NodeServer(config, storageEnvironment, fatalErrorHandler);
         try {
             server.startInstance();

@@ -116,7 +116,8 @@ public final class DiskStorage implements Storage, Closeable {
         LocalStore store = LocalStore.open(
                 directory,
                 settings.memoryBytes(),
-LocalStore.createFreeBytesSupplier(directory), environment,
+                LocalStore.createFreeBytesSupplier(directory),
+                environment,
                 failure -> readFailureListener.get().accept(failure));
         try {
             DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(

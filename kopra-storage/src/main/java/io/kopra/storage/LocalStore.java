@@ -20,7 +20,12 @@ record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
     /** Opens or creates the store, and migrates one of format 1, which may take long. */
     static LocalStore open(DataDirectory directory, long memoryBytes, Consumer<Throwable> readFailureListener)
             throws IOException {
-        return open(directory, memoryBytes, createFreeBytesSupplier(directory), StorageEnvironment.SYSTEM, readFailureListener);
+        return open(
+                directory,
+                memoryBytes,
+                createFreeBytesSupplier(directory),
+                StorageEnvironment.SYSTEM,
+                readFailureListener);
     }
 
     static LongSupplier createFreeBytesSupplier(DataDirectory directory) throws IOException {
@@ -28,7 +33,11 @@ record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
     }
 
     static LocalStore open(
-            DataDirectory directory, long memoryBytes, LongSupplier freeBytes, StorageEnvironment environment, Consumer<Throwable> readFailureListener)
+            DataDirectory directory,
+            long memoryBytes,
+            LongSupplier freeBytes,
+            StorageEnvironment environment,
+            Consumer<Throwable> readFailureListener)
             throws IOException {
         RocksLibrary.loadLibrary(directory.getOpenPath());
         boolean isFormatRaised = directory.needsMigration();

@@ -421,7 +421,8 @@ class LocalStoreTest {
     }
 
     private LocalStore openStore(long freeBytes) throws IOException {
-        return LocalStore.open(directory, StorageSettings.MIN_MEMORY_BYTES, () -> freeBytes, StorageEnvironment.SYSTEM, _ -> {});
+        return LocalStore.open(
+                directory, StorageSettings.MIN_MEMORY_BYTES, () -> freeBytes, StorageEnvironment.SYSTEM, _ -> {});
     }
 
     private void applyAndClose(List<StoreWrite> writes) throws IOException {

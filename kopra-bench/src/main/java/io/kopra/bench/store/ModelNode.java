@@ -26,12 +26,8 @@ public interface ModelNode {
     /** Returns whether the node has ever been started in another mode than {@link Mode#LOADING}. */
     boolean isLoaded();
 
-    /**
-     * Stops the node if it runs, and starts it with empty caches and counters.
-     *
-     * @param checkpointScaleFactor divides the memtable and the file size; the cache always has the model's scale
-     */
-    void restartNode(Mode mode, int checkpointScaleFactor) throws IOException;
+    /** Stops the node if it runs, and starts it with empty caches and counters. */
+    void restartNode(Mode mode) throws IOException;
 
     Duration getErasurePeriod();
 

@@ -62,13 +62,16 @@ final class ModelTraffic {
         return model.getCommitsPerSecond() * TRANSACTIONS_PER_COMMIT;
     }
 
-    private TrafficWindow runSource(String label, LongConsumer source, Duration modelTime) throws IOException, InterruptedException {
+    private TrafficWindow runSource(String label, LongConsumer source, Duration modelTime)
+            throws IOException, InterruptedException {
         NodeSample start = node.readSample();
         long startNanos = System.nanoTime();
         long stalledNanos = 0;
         long transactionCount = 0;
         commitCount.set(0);
-        for (long clockCommitCount = 0; clockCommitCount < model.countCommits(modelTime) && failureCount.get() == 0; transactionCount++) {
+        for (long clockCommitCount = 0;
+                clockCommitCount < model.countCommits(modelTime) && failureCount.get() == 0;
+                transactionCount++) {
             permits.acquire();
             source.accept(System.nanoTime());
             long newCommitCount = commitCount.get() - clockCommitCount;
@@ -83,7 +86,8 @@ final class ModelTraffic {
         long elapsedNanos = System.nanoTime() - startNanos;
         NodeSample end = node.readSample();
         double commits = commitCount.doubleValue();
-        return new TrafficWindow(label,
+        return new TrafficWindow(
+                label,
                 node.getAge().toSeconds() / 86_400.0,
                 elapsedNanos / 1e9,
                 (double) stalledNanos / elapsedNanos,
@@ -103,7 +107,8 @@ final class ModelTraffic {
         permits.acquire(MAX_PENDING_COUNT);
         permits.release(MAX_PENDING_COUNT);
         if (failureCount.get() > 0) {
-            throw new IOException("%d transactions failed, with the error counts %s".formatted(failureCount.get(), recorder.drainTotals().errors()));
+            throw new IOException("%d transactions failed, with the error counts %s"
+                    .formatted(failureCount.get(), recorder.drainTotals().errors()));
         }
     }
 }

@@ -13,5 +13,10 @@ public record NodeSample(PageIo pageIo, long indexWrittenBytes, long cpuNanos, l
      * @param requestReadCount the reads that are not part of a checkpoint
      * @param requestStepCount the longest chain of those reads in which each began after the previous one had ended
      */
-    public record PageIo(long writtenBytes, long syncCount, long checkpointReadCount, long requestReadCount, long requestStepCount) {}
+    public record PageIo(
+            long writtenBytes,
+            long syncCount,
+            long checkpointReadCount,
+            long requestReadCount,
+            long requestStepCount) {}
 }

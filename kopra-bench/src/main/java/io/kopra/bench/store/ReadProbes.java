@@ -30,7 +30,10 @@ record ReadProbes(ModelNode node, ModelTraffic traffic, GroupSet groups, AdminCl
     /** The node must have read no mailbox since its start. */
     ColdReads measureColdReads() throws IOException, InterruptedException {
         node.setDiskDelay(OVERLAP_DELAY);
-        ColdReads reads = new ColdReads(measureColdRead(Operation.LIST_PAGE, 0), measureColdRead(Operation.FETCH_BODY, 1), measureColdRead(Operation.CHANGES_SINCE, 2));
+        ColdReads reads = new ColdReads(
+                measureColdRead(Operation.LIST_PAGE, 0),
+                measureColdRead(Operation.FETCH_BODY, 1),
+                measureColdRead(Operation.CHANGES_SINCE, 2));
         node.setDiskDelay(DiskDelay.NONE);
         return reads;
     }
@@ -39,7 +42,10 @@ record ReadProbes(ModelNode node, ModelTraffic traffic, GroupSet groups, AdminCl
     long[] measureRowBytes() {
         return IntStream.range(0, groups.count())
                 .parallel()
-                .mapToLong(group -> describeGroup(group, DescribeReplicaRequest.newBuilder().setMaxMeasuredBytes(Long.MAX_VALUE)).getSize().getByteCount())
+                .mapToLong(group -> describeGroup(
+                                group, DescribeReplicaRequest.newBuilder().setMaxMeasuredBytes(Long.MAX_VALUE))
+                        .getSize()
+                        .getByteCount())
                 .toArray();
     }
 
@@ -59,7 +65,11 @@ record ReadProbes(ModelNode node, ModelTraffic traffic, GroupSet groups, AdminCl
         }
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         node.setDiskDelay(DiskDelay.NONE);
-        return new GroupRead(rowBytes, node.readSample().pageIo().requestReadCount() - startReadCount, seconds, seconds * EXTRAPOLATED_GROUP_BYTES / rowBytes);
+        return new GroupRead(
+                rowBytes,
+                node.readSample().pageIo().requestReadCount() - startReadCount,
+                seconds,
+                seconds * EXTRAPOLATED_GROUP_BYTES / rowBytes);
     }
 
     /** Each {@code operationIndex} reads other mailboxes. The busiest ones are omitted, because they are rarely cold. */
@@ -79,6 +89,10 @@ record ReadProbes(ModelNode node, ModelTraffic traffic, GroupSet groups, AdminCl
     }
 
     private ReplicaStatus describeGroup(int group, DescribeReplicaRequest.Builder request) {
-        return admin.describeReplica(node.getAddress(), request.setGroupId(groups.formatId(group)).build(), TIMEOUT).join();
+        return admin.describeReplica(
+                        node.getAddress(),
+                        request.setGroupId(groups.formatId(group)).build(),
+                        TIMEOUT)
+                .join();
     }
 }

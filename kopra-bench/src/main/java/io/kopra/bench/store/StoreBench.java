@@ -57,12 +57,22 @@ public final class StoreBench {
     private final Consumer<String> progressPrinter;
     private final Duration windowTime;
 
-    private StoreBench(StoreBenchOptions options, ModelNode node, RunContext context, AdminClient admin, Consumer<String> progressPrinter) {
+    private StoreBench(
+            StoreBenchOptions options,
+            ModelNode node,
+            RunContext context,
+            AdminClient admin,
+            Consumer<String> progressPrinter) {
         this.options = options;
         this.node = node;
         this.workload = (MailWorkload) Workload.createWorkload(options.workload, context);
         // The age is part of the seed, so that a reused directory gets new traffic.
-        this.traffic = new ModelTraffic(options.createModel(), node, workload, context.traffic().getRecorder(), new SplittableRandom(options.seed + node.getAge().toMillis()));
+        this.traffic = new ModelTraffic(
+                options.createModel(),
+                node,
+                workload,
+                context.traffic().getRecorder(),
+                new SplittableRandom(options.seed + node.getAge().toMillis()));
         this.probes = new ReadProbes(node, traffic, context.groups(), admin);
         this.findings = context.traffic().getFindings();
         this.progressPrinter = progressPrinter;
@@ -70,14 +80,16 @@ public final class StoreBench {
     }
 
     /** Starts {@code node}, and leaves it running. */
-    public static StoreBenchResult runBenchmark(StoreBenchOptions options, ModelNode node, ProgressListener listener, Consumer<String> progressPrinter) throws IOException, InterruptedException {
+    public static StoreBenchResult runBenchmark(
+            StoreBenchOptions options, ModelNode node, ProgressListener listener, Consumer<String> progressPrinter)
+            throws IOException, InterruptedException {
         ScaleModel model = options.createModel();
         BenchOptions workloadOptions = new BenchOptions();
         workloadOptions.seed = options.seed;
         workloadOptions.timeoutSeconds = TIMEOUT_SECONDS;
         workloadOptions.medianMessageCount = model.medianMessageCount();
         workloadOptions.reusesGroups = node.isLoaded();
-        node.restartNode(node.isLoaded() ? Mode.WITHOUT_ERASURE : Mode.LOADING, options.getCheckpointScaleFactor());
+        node.restartNode(node.isLoaded() ? Mode.WITHOUT_ERASURE : Mode.LOADING);
 
         List<String> siteNames = List.of(ModelNode.SITE_NAME);
         ClientConfig config = createClientConfig(node);
@@ -89,7 +101,11 @@ public final class StoreBench {
                     workloadOptions,
                     new GroupSet("mailbox-", 0, model.getGroupCount(), new Homes.Even(1)),
                     new GroupSweeper(LOAD_CONCURRENCY, listener, findings, () -> false),
-                    new Traffic(sites, new Recorder(siteNames, workloadOptions.getTimeout(), false), findings, new Topology(RoundTrips.fromStatuses(siteNames, List.of()), 0)),
+                    new Traffic(
+                            sites,
+                            new Recorder(siteNames, workloadOptions.getTimeout(), false),
+                            findings,
+                            new Topology(RoundTrips.fromStatuses(siteNames, List.of()), 0)),
                     monitor.connectToCluster(),
                     monitor);
             return new StoreBench(options, node, context, admin, progressPrinter).runPhases();
@@ -97,28 +113,39 @@ public final class StoreBench {
     }
 
     public static ClientConfig createClientConfig(ModelNode node) {
-        return new ClientConfig(ModelNode.SITE_NAME, Map.of(ModelNode.SITE_NAME, List.of(node.getAddress())), null, Map.of());
+        return new ClientConfig(
+                ModelNode.SITE_NAME, Map.of(ModelNode.SITE_NAME, List.of(node.getAddress())), null, Map.of());
     }
 
     private StoreBenchResult runPhases() throws IOException, InterruptedException {
         workload.loadGroups();
         if (!node.isLoaded()) {
-            node.restartNode(Mode.WITHOUT_ERASURE, options.getCheckpointScaleFactor());
+            node.restartNode(Mode.WITHOUT_ERASURE);
         }
         List<TrafficWindow> windows = new ArrayList<>();
         boolean isSteady = false;
         while (windows.size() < (isSteady ? options.minAgingWindowCount : options.maxAgingWindowCount)) {
             TrafficWindow window = reportWindow(traffic.runWrites("Aging", windowTime));
             windows.add(window);
-            isSteady = windows.size() >= STEADY_WINDOW_COUNT && windows.reversed().stream().limit(STEADY_WINDOW_COUNT).allMatch(other -> other.isSteadyWith(window));
+            isSteady = windows.size() >= STEADY_WINDOW_COUNT
+                    && windows.reversed().stream()
+                            .limit(STEADY_WINDOW_COUNT)
+                            .allMatch(other -> other.isSteadyWith(window));
         }
-        StoreCosts withoutErasure = measureCosts(Mode.WITHOUT_ERASURE, windows, Math.max(0, windows.size() - STEADY_WINDOW_COUNT), 0);
+        StoreCosts withoutErasure =
+                measureCosts(Mode.WITHOUT_ERASURE, windows, Math.max(0, windows.size() - STEADY_WINDOW_COUNT), 0);
         StoreCosts withErasure = options.erasureWindowCount == 0 ? null : runErasurePhase();
-        return new StoreBenchResult(options.createModel(), new DiskDelay(options.readDelayMicros, options.syncDelayMicros), isSteady, withoutErasure, withErasure, findings.createVerification());
+        return new StoreBenchResult(
+                options.createModel(),
+                new DiskDelay(options.readDelayMicros, options.syncDelayMicros),
+                isSteady,
+                withoutErasure,
+                withErasure,
+                findings.createVerification());
     }
 
     private StoreCosts runErasurePhase() throws IOException, InterruptedException {
-        node.restartNode(Mode.WITH_ERASURE, options.getCheckpointScaleFactor());
+        node.restartNode(Mode.WITH_ERASURE);
         Duration timeToFirstExpiry = node.getErasurePeriod().minus(node.getAge());
         if (timeToFirstExpiry.isPositive()) {
             node.advanceClock(timeToFirstExpiry);
@@ -128,20 +155,29 @@ public final class StoreBench {
         while (windows.size() < options.erasureWindowCount) {
             windows.add(reportWindow(traffic.runWrites("Erasing", windowTime)));
         }
-        return measureCosts(Mode.WITH_ERASURE, windows, 0, computeOverdueBytes(initialSizesByName, node.listFileSizes().keySet(), windows.size()));
+        return measureCosts(
+                Mode.WITH_ERASURE,
+                windows,
+                0,
+                computeOverdueBytes(initialSizesByName, node.listFileSizes().keySet(), windows.size()));
     }
 
     /** One period must delete every initial file. Returns how far the deleted bytes are below the share of {@code windowCount}. */
     static double computeOverdueBytes(Map<String, Long> initialSizesByName, Set<String> finalNames, int windowCount) {
         double dueFraction = Math.min(1, (double) windowCount / WINDOWS_PER_ERASURE_PERIOD);
-        return Math.max(0, initialSizesByName.entrySet().stream().mapToDouble(file -> file.getValue() * (dueFraction - (finalNames.contains(file.getKey()) ? 0 : 1))).sum());
+        return Math.max(
+                0,
+                initialSizesByName.entrySet().stream()
+                        .mapToDouble(
+                                file -> file.getValue() * (dueFraction - (finalNames.contains(file.getKey()) ? 0 : 1)))
+                        .sum());
     }
 
     /** Takes the costs of a commit from the {@code windows} from {@code firstMeasuredIndex} on, and measures the others. */
-    private StoreCosts measureCosts(Mode mode, List<TrafficWindow> windows, int firstMeasuredIndex, double overdueBytes) throws IOException, InterruptedException {
+    private StoreCosts measureCosts(Mode mode, List<TrafficWindow> windows, int firstMeasuredIndex, double overdueBytes)
+            throws IOException, InterruptedException {
         List<TrafficWindow> measured = windows.subList(firstMeasuredIndex, windows.size());
-        // The fixed costs of a checkpoint and of a file would dominate the times at the model's own scale.
-        node.restartNode(mode, Math.min(options.getCheckpointScaleFactor(), options.timingScaleFactor));
+        node.restartNode(mode);
         long fileBytes = windows.getLast().fileBytes();
         ColdReads coldReads = probes.measureColdReads();
         long[] rowBytesByGroup = probes.measureRowBytes();
@@ -158,7 +194,8 @@ public final class StoreBench {
         node.setDiskDelay(DiskDelay.NONE);
         workload.verifyGroups();
 
-        double overdueBytesPerCommit = overdueBytes / measured.stream().mapToLong(TrafficWindow::commitCount).sum();
+        double overdueBytesPerCommit = overdueBytes
+                / measured.stream().mapToLong(TrafficWindow::commitCount).sum();
         return new StoreCosts(
                 computeMean(measured, TrafficWindow::pageBytesPerCommit) + overdueBytesPerCommit,
                 overdueBytesPerCommit,
@@ -167,9 +204,14 @@ public final class StoreBench {
                 coldReads,
                 mixed.cpuMicrosPerTransaction(),
                 mixed.requestReadsPerTransaction(),
-new CommitRates(withBothDelays.getCommitsPerSecond(), withReadDelay.getCommitsPerSecond(), withoutDelay.getCommitsPerSecond()), groupRead,
+                new CommitRates(
+                        withBothDelays.getCommitsPerSecond(),
+                        withReadDelay.getCommitsPerSecond(),
+                        withoutDelay.getCommitsPerSecond()),
+                groupRead,
                 (double) fileBytes / Arrays.stream(rowBytesByGroup).sum(),
-Stream.concat(windows.stream(), Stream.of(mixed, withoutDelay, withReadDelay, withBothDelays)).toList());
+                Stream.concat(windows.stream(), Stream.of(mixed, withoutDelay, withReadDelay, withBothDelays))
+                        .toList());
     }
 
     private TrafficWindow reportWindow(TrafficWindow window) {

@@ -12,7 +12,7 @@ class StoreBenchTest {
     @Test
     void givesEachGroupTheSameCommitsInAPeriodAtEveryScale() {
         for (int scaleFactor : new int[] {1, 100, 1_000}) {
-            ScaleModel model = new ScaleModel(WorkloadKind.MAIL, scaleFactor, 1_100, 2_250);
+            ScaleModel model = new ScaleModel(WorkloadKind.MAIL, scaleFactor, scaleFactor, 1_100, 2_250);
             long commitCount = model.countCommits(Duration.ofDays(5));
 
             assertThat(commitCount).isEqualTo(648L * model.getGroupCount());
@@ -24,9 +24,12 @@ class StoreBenchTest {
     void chargesTheFilesThatErasureHasNotReached() {
         Map<String, Long> sizesByName = Map.of("pages-1", 100L, "pages-2", 300L);
 
-        assertThat(StoreBench.computeOverdueBytes(sizesByName, Set.of("pages-2", "pages-3"), 12)).isEqualTo(300);
-        assertThat(StoreBench.computeOverdueBytes(sizesByName, Set.of("pages-2", "pages-3"), 6)).isEqualTo(100);
-        assertThat(StoreBench.computeOverdueBytes(sizesByName, Set.of("pages-1"), 6)).isZero();
+        assertThat(StoreBench.computeOverdueBytes(sizesByName, Set.of("pages-2", "pages-3"), 12))
+                .isEqualTo(300);
+        assertThat(StoreBench.computeOverdueBytes(sizesByName, Set.of("pages-2", "pages-3"), 6))
+                .isEqualTo(100);
+        assertThat(StoreBench.computeOverdueBytes(sizesByName, Set.of("pages-1"), 6))
+                .isZero();
     }
 
     @Test
@@ -39,6 +42,7 @@ class StoreBenchTest {
     }
 
     private static TrafficWindow createWindow(double pageBytesPerCommit, double garbageGrowthBytesPerCommit) {
-        return new TrafficWindow("Aging", 0, 1, 0, 1, pageBytesPerCommit, 0, 0, 0, garbageGrowthBytesPerCommit, 0, 0, 0, 0);
+        return new TrafficWindow(
+                "Aging", 0, 1, 0, 1, pageBytesPerCommit, 0, 0, 0, garbageGrowthBytesPerCommit, 0, 0, 0, 0);
     }
 }

@@ -13,12 +13,21 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "bench-store", description = "Measure an aged scale model of a node whose data is 100 times its memory.")
+@Command(
+        name = "bench-store",
+        description = "Measure an aged scale model of a node whose data is 100 times its memory.")
 public final class BenchStoreCommand implements KopraCommand {
-    @Option(names = "--directory", paramLabel = "DIRECTORY", required = true, description = "An empty directory, or that of an earlier run, whose aged data is reused. It is kept.")
+    @Option(
+            names = "--directory",
+            paramLabel = "DIRECTORY",
+            required = true,
+            description = "An empty directory, or that of an earlier run, whose aged data is reused. It is kept.")
     Path directory = Path.of("");
 
-    @Option(names = "--port", paramLabel = "PORT", description = "The node's port on 127.0.0.1. A reused directory keeps its port. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--port",
+            paramLabel = "PORT",
+            description = "The node's port on 127.0.0.1. A reused directory keeps its port. Default: ${DEFAULT-VALUE}.")
     int port = 7_390;
 
     @Mixin
@@ -27,8 +36,11 @@ public final class BenchStoreCommand implements KopraCommand {
     @Override
     public CommandResult runCommand(Terminal terminal) throws Exception {
         try (ModelNodeProcess node = new ModelNodeProcess(directory, options.createModel(), port)) {
-            StoreBenchResult result = StoreBench.runBenchmark(options, node, new BenchProgress(terminal), terminal::printProgress);
-            return BenchCommand.applyVerification(CommandResult.createSuccess(result, new StoreBenchText(result).formatResult()), result.verification());
+            StoreBenchResult result =
+                    StoreBench.runBenchmark(options, node, new BenchProgress(terminal), terminal::printProgress);
+            return BenchCommand.applyVerification(
+                    CommandResult.createSuccess(result, new StoreBenchText(result).formatResult()),
+                    result.verification());
         }
     }
 }

@@ -12,7 +12,8 @@ import java.util.function.Supplier;
 /** Counts and delays the I/O of one directory. Thread-safe. */
 final class IoMeter {
     /** The apply thread writes a checkpoint itself when both memtables are full. */
-    private static final Set<String> CHECKPOINT_THREAD_NAMES = Set.of("kopra-checkpoint", "kopra-checkpoint-helper", "kopra-store-apply", "kopra-erasure");
+    private static final Set<String> CHECKPOINT_THREAD_NAMES =
+            Set.of("kopra-checkpoint", "kopra-checkpoint-helper", "kopra-store-apply", "kopra-erasure");
 
     /** {@code step} is 0 for a read of a checkpoint. */
     record PendingRead(long step, long delayNanos) {}
@@ -30,9 +31,12 @@ final class IoMeter {
 
     /** Called by the thread that needs {@code readCount} reads, before it issues them together. */
     PendingRead startReads(int readCount) {
-        boolean isCheckpoint = CHECKPOINT_THREAD_NAMES.contains(Thread.currentThread().getName());
+        boolean isCheckpoint =
+                CHECKPOINT_THREAD_NAMES.contains(Thread.currentThread().getName());
         (isCheckpoint ? checkpointReadCount : requestReadCount).add(readCount);
-        return new PendingRead(isCheckpoint ? 0 : lastFinishedStep.get() + 1, TimeUnit.MICROSECONDS.toNanos(delay.get().readMicros()));
+        return new PendingRead(
+                isCheckpoint ? 0 : lastFinishedStep.get() + 1,
+                TimeUnit.MICROSECONDS.toNanos(delay.get().readMicros()));
     }
 
     /** Called by any thread once the device has answered. Blocks for the read delay. */
@@ -51,6 +55,11 @@ final class IoMeter {
     }
 
     PageIo readTotals() {
-        return new PageIo(writtenBytes.sum(), syncCount.sum(), checkpointReadCount.sum(), requestReadCount.sum(), lastFinishedStep.get());
+        return new PageIo(
+                writtenBytes.sum(),
+                syncCount.sum(),
+                checkpointReadCount.sum(),
+                requestReadCount.sum(),
+                lastFinishedStep.get());
     }
 }

@@ -21,15 +21,13 @@ final class ModelEnvironment implements StorageEnvironment {
     /** What the benchmark changes while the node runs. */
     record Conditions(long ageMillis, DiskDelay delay) {}
 
-    private final int scaleFactor;
-    private final int checkpointScaleFactor;
+    private final ScaleModel model;
     private final Mode mode;
     private final IoMeter pageMeter = new IoMeter(this::getDelay);
     private volatile Conditions conditions;
 
-    ModelEnvironment(int scaleFactor, int checkpointScaleFactor, Mode mode, Conditions conditions) {
-        this.scaleFactor = scaleFactor;
-        this.checkpointScaleFactor = checkpointScaleFactor;
+    ModelEnvironment(ScaleModel model, Mode mode, Conditions conditions) {
+        this.model = model;
         this.mode = mode;
         this.conditions = conditions;
     }
@@ -60,7 +58,9 @@ final class ModelEnvironment implements StorageEnvironment {
     @Override
     public GroupStoreSettings createStoreSettings(long memoryBytes) {
         GroupStoreSettings realSettings = GroupStoreSettings.fromMemory(ScaleModel.REAL_STORE_MEMORY_BYTES);
- GroupStoreSettings settings = realSettings.divideSizes(checkpointScaleFactor).withCacheBytes(realSettings.cacheBytes() / scaleFactor);
+        GroupStoreSettings settings = realSettings
+                .divideSizes(model.checkpointScaleFactor())
+                .withCacheBytes(realSettings.cacheBytes() / model.scaleFactor());
         return switch (mode) {
             case LOADING -> settings.withMemtableBytes(LOADING_MEMTABLE_BYTES);
             case WITHOUT_ERASURE -> settings.withErasurePeriod(Duration.ofMillis(Long.MAX_VALUE));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.gson.Gson;
 import io.kopra.bench.store.ModelNode.Mode;
 import io.kopra.bench.store.NodeSample;
+import io.kopra.bench.store.ScaleModel;
 import io.kopra.cli.scalemodel.ModelEnvironment.Conditions;
 import io.kopra.server.NodeProcess;
 import io.kopra.server.NodeServer;
@@ -34,7 +35,7 @@ public final class ModelNodeMain {
     private static final Duration STALL_POLL_INTERVAL = Duration.ofMillis(1);
 
     /** The only argument, in JSON. */
-    record Launch(String dataDirectory, String address, int scaleFactor, int checkpointScaleFactor, Mode mode, Conditions conditions) {}
+    record Launch(String dataDirectory, String address, ScaleModel model, Mode mode, Conditions conditions) {}
 
     record Request(Conditions conditions, boolean includesSample) {}
 
@@ -43,8 +44,10 @@ public final class ModelNodeMain {
     public static void main(String[] arguments) throws IOException, InterruptedException {
         Gson gson = new Gson();
         Launch launch = gson.fromJson(arguments[0], Launch.class);
-        ModelEnvironment environment = new ModelEnvironment(launch.scaleFactor(), launch.checkpointScaleFactor(), launch.mode(), launch.conditions());
-        NodeConfig config = NodeConfig.newBuilder(NODE_NAME, launch.address(), Path.of(launch.dataDirectory())).setStorageMemoryBytes(STORAGE_MEMORY_BYTES).build();
+        ModelEnvironment environment = new ModelEnvironment(launch.model(), launch.mode(), launch.conditions());
+        NodeConfig config = NodeConfig.newBuilder(NODE_NAME, launch.address(), Path.of(launch.dataDirectory()))
+                .setStorageMemoryBytes(STORAGE_MEMORY_BYTES)
+                .build();
         NodeProcess.configureLibraries();
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> NodeProcess.haltProcess(failure));
         try (NodeServer server = NodeServer.start(config, environment, NodeProcess::haltProcess)) {
@@ -68,8 +71,15 @@ public final class ModelNodeMain {
     /** The CPU time excludes the calling thread, which a real node does not have. */
     private static NodeSample readSample(NodeServer server, ModelEnvironment environment) throws IOException {
         StoreStatistics statistics = readStatistics(server);
-        long cpuNanos = ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() - ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        return new NodeSample(environment.readPageIo(), readIndexWrittenBytes(), cpuNanos, statistics.tableFileBytes(), statistics.pendingCompactionBytes());
+        long cpuNanos =
+                ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos()
+                        - ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return new NodeSample(
+                environment.readPageIo(),
+                readIndexWrittenBytes(),
+                cpuNanos,
+                statistics.tableFileBytes(),
+                statistics.pendingCompactionBytes());
     }
 
     /** RocksDB writes its tables from native threads, whose counters Linux keeps. */

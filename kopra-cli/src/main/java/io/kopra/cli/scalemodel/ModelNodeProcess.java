@@ -62,9 +62,20 @@ public final class ModelNodeProcess implements ModelNode, Closeable {
         this.directory = Files.createDirectories(directory);
         this.model = model;
         isLoaded = Files.exists(directory.resolve(STATE_FILE_NAME));
-        checkArgument(isLoaded || MoreFiles.listFiles(directory).isEmpty(), "%s is not empty, and has no %s of a completely loaded model: use an empty directory", directory, STATE_FILE_NAME);
-        SavedState state = isLoaded ? Json.readFile(directory.resolve(STATE_FILE_NAME), SavedState.class) : new SavedState(model, newPort, 0);
-        checkArgument(model.equals(state.model()), "%s holds %s, but the options describe %s", directory, state.model(), model);
+        checkArgument(
+                isLoaded || MoreFiles.listFiles(directory).isEmpty(),
+                "%s is not empty, and has no %s of a completely loaded model: use an empty directory",
+                directory,
+                STATE_FILE_NAME);
+        SavedState state = isLoaded
+                ? Json.readFile(directory.resolve(STATE_FILE_NAME), SavedState.class)
+                : new SavedState(model, newPort, 0);
+        checkArgument(
+                model.equals(state.model()),
+                "%s holds %s, but the options describe %s",
+                directory,
+                state.model(),
+                model);
         port = state.port();
         age = Duration.ofMillis(state.ageMillis());
     }
@@ -80,10 +91,12 @@ public final class ModelNodeProcess implements ModelNode, Closeable {
     }
 
     @Override
-    public void restartNode(Mode mode, int checkpointScaleFactor) throws IOException {
+    public void restartNode(Mode mode) throws IOException {
         isLoaded |= mode != Mode.LOADING;
         close();
-        process = new ProcessBuilder(createCommand(mode, checkpointScaleFactor)).redirectError(ProcessBuilder.Redirect.appendTo(getLogFile())).start();
+        process = new ProcessBuilder(createCommand(mode))
+                .redirectError(ProcessBuilder.Redirect.appendTo(getLogFile()))
+                .start();
         sendRequest(false);
         if (!isLoaded) {
             initializeCluster();
@@ -121,7 +134,9 @@ public final class ModelNodeProcess implements ModelNode, Closeable {
     /** A file that the node deletes meanwhile has size 0. */
     @Override
     public Map<String, Long> listFileSizes() throws IOException {
-        return MoreFiles.listFiles(getDataDirectory().resolve("data/pages")).stream().map(Path::toFile).collect(Collectors.toMap(File::getName, File::length));
+        return MoreFiles.listFiles(getDataDirectory().resolve("data/pages")).stream()
+                .map(Path::toFile)
+                .collect(Collectors.toMap(File::getName, File::length));
     }
 
     /** Stops the node, and saves its age. */
@@ -146,14 +161,19 @@ public final class ModelNodeProcess implements ModelNode, Closeable {
         }
     }
 
-    private List<String> createCommand(Mode mode, int checkpointScaleFactor) {
+    private List<String> createCommand(Mode mode) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        // A node's default class path lacks kopra-bench. Standard output carries the responses, so the JVM must not log there.
+        // A node's default class path lacks kopra-bench. Standard output carries the responses, so the JVM must not log
+        // there.
         command.addAll(new NodeJvm(PROCESS_MEMORY_BYTES, Runtime.getRuntime().availableProcessors(), false)
-                .createOptions(List.of("--class-path=" + System.getProperty("java.class.path"), "-Xlog:disable", "-Xlog:all=warning:stderr")));
+                .createOptions(List.of(
+                        "--class-path=" + System.getProperty("java.class.path"),
+                        "-Xlog:disable",
+                        "-Xlog:all=warning:stderr")));
         command.add(ModelNodeMain.class.getName());
-        command.add(GSON.toJson(new ModelNodeMain.Launch(getDataDirectory().toString(), getAddress(), model.scaleFactor(), checkpointScaleFactor, mode, getConditions())));
+        command.add(GSON.toJson(
+                new ModelNodeMain.Launch(getDataDirectory().toString(), getAddress(), model, mode, getConditions())));
         return command;
     }
 
@@ -161,7 +181,10 @@ public final class ModelNodeProcess implements ModelNode, Closeable {
         ShardMap shardMap = ShardMaps.createShardMap(
                 "scale-model",
                 List.of(Site.newBuilder().setName(SITE_NAME).build()),
-                List.of(Member.newBuilder().setNodeName(ModelNodeMain.NODE_NAME).setAddress(getAddress()).build()),
+                List.of(Member.newBuilder()
+                        .setNodeName(ModelNodeMain.NODE_NAME)
+                        .setAddress(getAddress())
+                        .build()),
                 SHARD_COUNT);
         try (AdminClient admin = new AdminClient(StoreBench.createClientConfig(this))) {
             admin.initializeNode(getAddress(), shardMap, TIMEOUT).join();
@@ -171,7 +194,10 @@ public final class ModelNodeProcess implements ModelNode, Closeable {
     private String sendRequest(boolean includesSample) throws IOException {
         Process node = Objects.requireNonNull(process, "The node is not started");
         try {
-            node.outputWriter(UTF_8).append(GSON.toJson(new ModelNodeMain.Request(getConditions(), includesSample))).append('\n').flush();
+            node.outputWriter(UTF_8)
+                    .append(GSON.toJson(new ModelNodeMain.Request(getConditions(), includesSample)))
+                    .append('\n')
+                    .flush();
             String response = node.inputReader(UTF_8).readLine();
             if (response == null) {
                 throw new EOFException();

@@ -1,6 +1,7 @@
 package io.kopra.cli.scalemodel;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
@@ -10,7 +11,10 @@ import io.kopra.bench.WorkloadKind;
 import io.kopra.bench.store.ModelNode;
 import io.kopra.bench.store.ScaleModel;
 import io.kopra.bench.store.StoreBench;
-import io.kopra.cli.Cli;
+import io.kopra.cli.command.BenchStoreCommand;
+import io.kopra.cli.framework.CommandResult;
+import io.kopra.cli.framework.ExitStatus;
+import io.kopra.cli.framework.Terminal;
 import io.kopra.client.KopraClient;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -18,15 +22,18 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 class BenchStoreTest {
-    private static final ScaleModel MODEL = new ScaleModel(WorkloadKind.MAIL, 4_096, 10, 20);
-    private static final Cli CLI = Cli.createWithArguments(
+    private static final ScaleModel MODEL = new ScaleModel(WorkloadKind.MAIL, 4_096, 4_096, 10, 20);
+    private static final List<String> MODEL_ARGUMENTS = List.of(
+            "--checkpoint-scale=" + MODEL.checkpointScaleFactor(),
             "--scale=" + MODEL.scaleFactor(),
             "--median-messages=" + MODEL.medianMessageCount(),
             "--real-commit-rate=" + MODEL.realCommitsPerSecond(),
@@ -40,38 +47,57 @@ class BenchStoreTest {
     @Test
     @Tag("multi-process")
     @Timeout(300)
-    void measuresBothPhasesAndThenDetectsAWrongBodyInTheReusedDirectory() throws IOException {
+    void measuresBothPhasesAndThenDetectsAWrongBodyInTheReusedDirectory() throws Exception {
         int port = findFreePort();
-        JsonObject result = CLI.runJson("bench-store", "--directory", directory, "--port", port, "--erasure-windows=1").requireSuccess();
+        CommandResult success = runCommand("--port=" + port, "--erasure-windows=1");
+        assertThat(success.exitStatus()).as(success.text()).isEqualTo(ExitStatus.SUCCESS);
+        JsonObject result = success.json();
 
         assertThat(getNumber(result, "verification", "verified_group_count")).isEqualTo(2 * MODEL.getGroupCount());
-        assertThat(getNumber(result, "with_erasure", "checkpoint_reads_per_commit")).isPositive();
+        assertThat(getNumber(result, "with_erasure", "checkpoint_reads_per_commit"))
+                .isPositive();
         for (String phase : List.of("without_erasure", "with_erasure")) {
             assertThat(getNumber(result, phase, "page_bytes_per_commit")).isPositive();
             assertThat(getNumber(result, phase, "index_bytes_per_commit")).isPositive();
-            assertThat(getNumber(result, phase, "cold_reads", "list", "step_count")).isBetween(1.0, getNumber(result, phase, "cold_reads", "list", "read_count"));
+            assertThat(getNumber(result, phase, "cold_reads", "list", "step_count"))
+                    .isBetween(1.0, getNumber(result, phase, "cold_reads", "list", "read_count"));
             assertThat(getNumber(result, phase, "file_bytes_per_row_byte")).isBetween(0.5, 2.0);
         }
 
         writeInvalidBody(port);
-        JsonObject failure = CLI.runJson("bench-store", "--directory", directory, "--erasure-windows=0").requireError(1, "NOT_VERIFIED");
-        assertThat(failure.get("verification").toString()).contains("mailbox-7: a message differs from what was delivered");
-        assertThat(CLI.runText("bench-store", "mail-bodies", "--directory", directory).errorText()).contains("but the options describe");
+        CommandResult failure = runCommand("--erasure-windows=0");
+        assertThat(failure.exitStatus()).isEqualTo(ExitStatus.FAILURE);
+        assertThat(failure.text()).contains("mailbox-7: a message differs from what was delivered");
+        assertThatThrownBy(() -> runCommand("mail-bodies")).hasMessageContaining("but the options describe");
     }
 
     @Test
     void refusesADirectoryWithOtherFiles() throws IOException {
         Files.writeString(directory.resolve("notes.txt"), "unrelated");
 
-        assertThat(CLI.runText("bench-store", "--directory", directory).errorText()).contains("is not empty");
+        assertThatThrownBy(() -> runCommand("--port=" + findFreePort())).hasMessageContaining("is not empty");
         assertThat(directory.toFile().list()).containsExactly("notes.txt");
+    }
+
+    private CommandResult runCommand(String... arguments) throws Exception {
+        List<String> allArguments = new ArrayList<>(MODEL_ARGUMENTS);
+        allArguments.add("--directory=" + directory);
+        allArguments.addAll(List.of(arguments));
+        return CommandLine.populateCommand(new BenchStoreCommand(), allArguments.toArray(String[]::new))
+                .runCommand(new Terminal(System.out, System.err, true));
     }
 
     private void writeInvalidBody(int port) throws IOException {
         try (ModelNodeProcess node = new ModelNodeProcess(directory, MODEL, port)) {
-            node.restartNode(ModelNode.Mode.WITHOUT_ERASURE, MODEL.scaleFactor());
+            node.restartNode(ModelNode.Mode.WITHOUT_ERASURE);
             try (KopraClient client = new KopraClient(StoreBench.createClientConfig(node))) {
-                client.runTransaction("mailbox-7", Duration.ofSeconds(60), transaction -> transaction.putValue(Key.fromElements(BODY_TABLE, 1_000_000), ByteString.copyFromUtf8("invalid body"))).requireCommitted();
+                client.runTransaction(
+                                "mailbox-7",
+                                Duration.ofSeconds(60),
+                                transaction -> transaction.putValue(
+                                        Key.fromElements(BODY_TABLE, 1_000_000),
+                                        ByteString.copyFromUtf8("invalid body")))
+                        .requireCommitted();
             }
         }
     }

@@ -40,7 +40,10 @@ class IoMeterTest {
 
     @Test
     void countsNoStepForACheckpointRead() throws InterruptedException {
-        Thread.ofPlatform().name("kopra-checkpoint-helper").start(() -> meter.finishReads(meter.startReads(1))).join();
+        Thread.ofPlatform()
+                .name("kopra-checkpoint-helper")
+                .start(() -> meter.finishReads(meter.startReads(1)))
+                .join();
 
         assertThat(meter.readTotals()).isEqualTo(new PageIo(0, 0, 1, 0, 0));
     }

@@ -60,7 +60,8 @@ final class CleaningPolicy {
         boolean isDue = addGarbageVictims(segments, nowMillis, isDiskFull, victims);
         List<Segment> expired = Stream.concat(
                         segments.stream()
-                                .filter(segment -> getAgeMillis(segment, nowMillis) > settings.erasurePeriod().toMillis())
+                                .filter(segment -> getAgeMillis(segment, nowMillis)
+                                        > settings.erasurePeriod().toMillis())
                                 .limit(MAX_EXPIRED_COUNT),
                         segments.stream().filter(Segment::needsErasure))
                 .toList();

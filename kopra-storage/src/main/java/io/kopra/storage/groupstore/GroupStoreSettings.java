@@ -11,7 +11,8 @@ import java.time.Duration;
  * @param segmentBytes the size at which a checkpoint starts another segment
  * @param erasurePeriod every segment is rewritten at this age, which bounds how long deleted rows stay on the disk
  */
-public record GroupStoreSettings(int memtableBytes, long cacheBytes, int pageBytes, int foldBytes, int segmentBytes, Duration erasurePeriod) {
+public record GroupStoreSettings(
+        int memtableBytes, long cacheBytes, int pageBytes, int foldBytes, int segmentBytes, Duration erasurePeriod) {
     public static final Duration DEFAULT_ERASURE_PERIOD = Duration.ofDays(5);
 
     /** A restart replays up to two memtables. */
@@ -37,7 +38,13 @@ public record GroupStoreSettings(int memtableBytes, long cacheBytes, int pageByt
 
     /** Returns the settings of a store with 1/{@code scaleFactor} of the groups. Sizes within one group do not change. */
     public GroupStoreSettings divideSizes(int scaleFactor) {
-        return new GroupStoreSettings(memtableBytes / scaleFactor, cacheBytes / scaleFactor, pageBytes, foldBytes, segmentBytes / scaleFactor, erasurePeriod);
+        return new GroupStoreSettings(
+                memtableBytes / scaleFactor,
+                cacheBytes / scaleFactor,
+                pageBytes,
+                foldBytes,
+                segmentBytes / scaleFactor,
+                erasurePeriod);
     }
 
     public GroupStoreSettings withMemtableBytes(int newMemtableBytes) {

@@ -179,7 +179,8 @@ class GroupStoreTest {
         putRows(0, 3);
         fixture.store.writeCheckpoint();
         Arrays.fill(fixture.directory.getContent(fixture.directory.listFiles().getFirst()), (byte) 1);
-        assertThatThrownBy(() -> fixture.runMaintenanceAfter(GroupStoreSettings.DEFAULT_ERASURE_PERIOD.plusDays(1), false))
+        assertThatThrownBy(
+                        () -> fixture.runMaintenanceAfter(GroupStoreSettings.DEFAULT_ERASURE_PERIOD.plusDays(1), false))
                 .isInstanceOf(DataDamageException.class);
 
         assertThatThrownBy(() -> putRows(3, 4))

@@ -18,8 +18,8 @@ public record RetentionPolicy(int dailyCount, int weeklyCount) {
     /** Both lists are in ascending order. */
     public record Selection(List<String> keptBackupIds, List<String> deletedBackupIds) {}
 
-    /** Omits other clusters' backups, and those with an unreadable manifest. Keeps an unfinished backup that may be running. */
-    public Selection selectBackups(Repository repository, String clusterId) {
+    /** Omits {@code omittedIds}, other clusters' backups, and those with an unreadable manifest. Keeps an unfinished backup that may be running. */
+    public Selection selectBackups(Repository repository, String clusterId, Set<String> omittedIds) {
         Repository.Catalog catalog = repository.readCatalog();
         List<String> keptIds = new ArrayList<>();
         List<String> deletedIds = new ArrayList<>();
@@ -27,7 +27,7 @@ public record RetentionPolicy(int dailyCount, int weeklyCount) {
         Set<LocalDate> weeks = new HashSet<>();
         for (String backupId : catalog.ids().reversed()) {
             BackupManifest manifest = repository.findIntactManifest(catalog, backupId);
-            if (manifest == null || !manifest.getClusterId().equals(clusterId)) {
+            if (manifest == null || omittedIds.contains(backupId) || !manifest.getClusterId().equals(clusterId)) {
                 continue;
             }
             boolean isKept = days.isEmpty();

@@ -6,6 +6,9 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.proto.BackupManifest;
 import java.time.Instant;
 import java.util.List;
+import java.util.ArrayList;
+import java.util.Set;
+import io.kopra.api.proto.ShardMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,7 +26,7 @@ class RetentionPolicyTest {
         }
 
         RetentionPolicy.Selection selection =
-                new RetentionPolicy(dailyCount, weeklyCount).selectBackups(repository, "own");
+                new RetentionPolicy(dailyCount, weeklyCount).selectBackups(repository, "own", Set.of());
 
         assertThat(selection.keptBackupIds())
                 .allMatch(backupId -> backupId.contains("-235900-"))
@@ -45,8 +48,25 @@ class RetentionPolicyTest {
         String runningId = startBackup("own", "05T00:00").getBackupId();
         repository.finishBackup(startBackup("other", "06T00:00"));
 
-        assertThat(new RetentionPolicy(1, 0).selectBackups(repository, "own"))
+        assertThat(new RetentionPolicy(1, 0).selectBackups(repository, "own", Set.of()))
                 .isEqualTo(new RetentionPolicy.Selection(List.of(latest.getBackupId(), runningId), List.of(stoppedId)));
+    }
+
+    @Test
+    void backupOfADiskCopyDisplacesNoBackupOfTheCluster() {
+        List<BackupManifest> manifests = new ArrayList<>();
+        for (String time : List.of("01T00:00", "02T00:00", "02T01:00")) {
+            manifests.add(startBackup("own", time));
+            repository.finishBackup(manifests.getLast());
+        }
+        ShardMap.Builder shardMap = ShardMap.newBuilder().setClusterId("own");
+        shardMap.getBackupBuilder().addRecentCutRunIds(manifests.get(1).getRunId());
+
+        Set<String> divergentIds = DivergentBackups.listBackupIds(repository, shardMap.build());
+
+        assertThat(divergentIds).containsExactly(manifests.get(2).getBackupId());
+        assertThat(new RetentionPolicy(1, 0).selectBackups(repository, "own", divergentIds))
+                .isEqualTo(new RetentionPolicy.Selection(List.of(manifests.get(1).getBackupId()), List.of(manifests.get(0).getBackupId())));
     }
 
     private BackupManifest startBackup(String clusterId, String dayAndTime) {
@@ -54,7 +74,7 @@ class RetentionPolicyTest {
         BackupManifest manifest = BackupManifest.newBuilder()
                 .setFormatVersion(Repository.FORMAT_VERSION)
                 .setBackupId(BackupIds.generateId(createdMillis))
-                .setCreatedMillis(createdMillis)
+                .setCreatedMillis(createdMillis).setRunId(createdMillis)
                 .setClusterId(clusterId)
                 .setShardCount(1)
                 .setShardsPerPartition(1)

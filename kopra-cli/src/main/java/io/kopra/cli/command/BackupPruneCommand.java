@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.gson.JsonObject;
 import io.kopra.backup.repository.BackupDeleter;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.backup.repository.DivergentBackups;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.repository.RetentionPolicy;
 import io.kopra.backup.storage.BackupException;
@@ -49,10 +51,10 @@ final class BackupPruneCommand implements KopraCommand {
                 weeklyCount);
         try (Repository repository = options.openRepository();
                 AdminClient admin = connection.openAdminClient()) {
-            String clusterId =
-                    ShardMapReader.fetchShardMap(admin, connection.getTimeout()).getClusterId();
+            ShardMap shardMap = BackupOptions.createControl(admin, connection.getTimeout()).fetchCurrentMap();
+            String clusterId = shardMap.getClusterId();
             RetentionPolicy.Selection selection =
-                    new RetentionPolicy(dailyCount, weeklyCount).selectBackups(repository, clusterId);
+                    new RetentionPolicy(dailyCount, weeklyCount).selectBackups(repository, clusterId, DivergentBackups.listBackupIds(repository, shardMap));
             if (selection.keptBackupIds().isEmpty()) {
                 throw new BackupException(
                         "NOT_FOUND", "%s has no backup of cluster %s".formatted(repository.store(), clusterId));

@@ -11,6 +11,7 @@ import io.kopra.backup.RestoreRunIds;
 import io.kopra.backup.TaskRunner;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.LatestBackups;
+import io.kopra.backup.repository.DivergentBackups;
 import io.kopra.backup.repository.Repository;
 import io.kopra.cli.framework.CommandError;
 import io.kopra.cli.framework.CommandResult;
@@ -94,7 +95,7 @@ final class BackupRestoreCommand implements KopraCommand {
             long runId;
             if (resumedRunId == null) {
                 backup = backupId == null && options.file == null
-                        ? new LatestBackups(repository).openClusterBackup(clusterId)
+                        ? openLatestBackup(repository, control)
                         : repository.openBackup(backupId);
                 runId = RestoreRunIds.generateRunId(backup, scope);
             } else {
@@ -133,6 +134,17 @@ final class BackupRestoreCommand implements KopraCommand {
             return CommandResult.createFailure(
                     ExitStatus.OUTCOME_UNKNOWN, CommandError.fromRequestError(exception.getError()));
         }
+    }
+
+    /** Takes no earlier backup in place of a divergent one, which is the right one if the cluster's disks were rolled back. */
+    private static Backup openLatestBackup(Repository repository, ClusterControl control) {
+        Backup backup = new LatestBackups(repository).openClusterBackup(control.getShardMap().getClusterId());
+        String latestId = backup.getManifest().getBackupId();
+        checkArgument(
+                !DivergentBackups.listBackupIds(repository, control.fetchCurrentMap()).contains(latestId),
+                "The latest backup, %s, is of a copy of this cluster, or of a history that it has lost. Pass --backup ID",
+                latestId);
+        return backup;
     }
 
     /** Includes the defaults, so that equivalent command lines are equal. */

@@ -27,7 +27,9 @@ public record RetentionPolicy(int dailyCount, int weeklyCount) {
         Set<LocalDate> weeks = new HashSet<>();
         for (String backupId : catalog.ids().reversed()) {
             BackupManifest manifest = repository.findIntactManifest(catalog, backupId);
-            if (manifest == null || omittedIds.contains(backupId) || !manifest.getClusterId().equals(clusterId)) {
+            if (manifest == null
+                    || omittedIds.contains(backupId)
+                    || !manifest.getClusterId().equals(clusterId)) {
                 continue;
             }
             boolean isKept = days.isEmpty();

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.BackupManifest;
-import java.time.Instant;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Set;
 import io.kopra.api.proto.ShardMap;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,7 +66,9 @@ class RetentionPolicyTest {
 
         assertThat(divergentIds).containsExactly(manifests.get(2).getBackupId());
         assertThat(new RetentionPolicy(1, 0).selectBackups(repository, "own", divergentIds))
-                .isEqualTo(new RetentionPolicy.Selection(List.of(manifests.get(1).getBackupId()), List.of(manifests.get(0).getBackupId())));
+                .isEqualTo(new RetentionPolicy.Selection(
+                        List.of(manifests.get(1).getBackupId()),
+                        List.of(manifests.get(0).getBackupId())));
     }
 
     private BackupManifest startBackup(String clusterId, String dayAndTime) {
@@ -74,7 +76,8 @@ class RetentionPolicyTest {
         BackupManifest manifest = BackupManifest.newBuilder()
                 .setFormatVersion(Repository.FORMAT_VERSION)
                 .setBackupId(BackupIds.generateId(createdMillis))
-                .setCreatedMillis(createdMillis).setRunId(createdMillis)
+                .setCreatedMillis(createdMillis)
+                .setRunId(createdMillis)
                 .setClusterId(clusterId)
                 .setShardCount(1)
                 .setShardsPerPartition(1)

@@ -3,13 +3,12 @@ package io.kopra.cli.command;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.gson.JsonObject;
-import io.kopra.backup.repository.BackupDeleter;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.backup.repository.BackupDeleter;
 import io.kopra.backup.repository.DivergentBackups;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.repository.RetentionPolicy;
 import io.kopra.backup.storage.BackupException;
-import io.kopra.cli.admin.ShardMapReader;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.Json;
 import io.kopra.cli.framework.KopraCommand;
@@ -51,10 +50,11 @@ final class BackupPruneCommand implements KopraCommand {
                 weeklyCount);
         try (Repository repository = options.openRepository();
                 AdminClient admin = connection.openAdminClient()) {
-            ShardMap shardMap = BackupOptions.createControl(admin, connection.getTimeout()).fetchCurrentMap();
+            ShardMap shardMap =
+                    BackupOptions.createControl(admin, connection.getTimeout()).fetchCurrentMap();
             String clusterId = shardMap.getClusterId();
-            RetentionPolicy.Selection selection =
-                    new RetentionPolicy(dailyCount, weeklyCount).selectBackups(repository, clusterId, DivergentBackups.listBackupIds(repository, shardMap));
+            RetentionPolicy.Selection selection = new RetentionPolicy(dailyCount, weeklyCount)
+                    .selectBackups(repository, clusterId, DivergentBackups.listBackupIds(repository, shardMap));
             if (selection.keptBackupIds().isEmpty()) {
                 throw new BackupException(
                         "NOT_FOUND", "%s has no backup of cluster %s".formatted(repository.store(), clusterId));

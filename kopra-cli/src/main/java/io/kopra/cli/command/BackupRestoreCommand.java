@@ -10,8 +10,8 @@ import io.kopra.backup.ClusterControl;
 import io.kopra.backup.RestoreRunIds;
 import io.kopra.backup.TaskRunner;
 import io.kopra.backup.repository.Backup;
-import io.kopra.backup.repository.LatestBackups;
 import io.kopra.backup.repository.DivergentBackups;
+import io.kopra.backup.repository.LatestBackups;
 import io.kopra.backup.repository.Repository;
 import io.kopra.cli.framework.CommandError;
 import io.kopra.cli.framework.CommandResult;
@@ -138,10 +138,12 @@ final class BackupRestoreCommand implements KopraCommand {
 
     /** Takes no earlier backup in place of a divergent one, which is the right one if the cluster's disks were rolled back. */
     private static Backup openLatestBackup(Repository repository, ClusterControl control) {
-        Backup backup = new LatestBackups(repository).openClusterBackup(control.getShardMap().getClusterId());
+        Backup backup = new LatestBackups(repository)
+                .openClusterBackup(control.getShardMap().getClusterId());
         String latestId = backup.getManifest().getBackupId();
         checkArgument(
-                !DivergentBackups.listBackupIds(repository, control.fetchCurrentMap()).contains(latestId),
+                !DivergentBackups.listBackupIds(repository, control.fetchCurrentMap())
+                        .contains(latestId),
                 "The latest backup, %s, is of a copy of this cluster, or of a history that it has lost. Pass --backup ID",
                 latestId);
         return backup;

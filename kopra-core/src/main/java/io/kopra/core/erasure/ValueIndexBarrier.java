@@ -1,0 +1,131 @@
+package io.kopra.core.erasure;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.UploadKeys;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Scan;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.ValueIndexPhase;
+import io.kopra.core.proto.ValueIndexStep;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.transaction.RowSpace;
+import io.kopra.core.transaction.ValueIndexBuilder;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pass that completes the value index of each group whose rows this node stores. Until then, a group of data formats 1 to 6,
+ * or a restored one, can keep the chunks of a streamed value whose row is deleted. It precedes an {@link ErasureBarrier} pass.
+ */
+public final class ValueIndexBarrier {
+    private static final int PAGE_GROUPS = 64;
+
+    /** The pass fails if an unindexed replica commits nothing for this many lease durations. */
+    private static final int TIMEOUT_LEASES = 30;
+
+    private final NodeRuntime runtime;
+    private final ReplicaCache replicas;
+    private final BiConsumer<Call, Consumer<Response>> callSubmitter;
+    private final Consumer<@Nullable String> onFinished;
+
+    private @Nullable ByteString nextKey = ByteString.EMPTY;
+    private int pendingGroupCount;
+    private @Nullable String failure;
+
+    /** {@code onFinished} gets null, or the reason for a failure. */
+    public ValueIndexBarrier(
+            NodeRuntime runtime,
+            ReplicaCache replicas,
+            BiConsumer<Call, Consumer<Response>> callSubmitter,
+            Consumer<@Nullable String> onFinished) {
+        this.runtime = runtime;
+        this.replicas = replicas;
+        this.callSubmitter = callSubmitter;
+        this.onFinished = onFinished;
+    }
+
+    public void startPass() {
+        replicas.storeAllReplicas(this::advancePass);
+    }
+
+    private void advancePass() {
+        if (pendingGroupCount > 0) {
+            return;
+        }
+        ByteString startKey = nextKey;
+        if (startKey == null || failure != null) {
+            onFinished.accept(failure);
+            return;
+        }
+        runtime.queryStore(
+                snapshot -> StoreKeys.readGroupKeys(snapshot, startKey, StoreKeys.GROUP_END, PAGE_GROUPS), keys -> {
+                    nextKey = keys.size() < PAGE_GROUPS ? null : StoreKeys.createSuccessorKey(keys.getLast());
+                    pendingGroupCount = keys.size();
+                    if (keys.isEmpty()) {
+                        advancePass();
+                    }
+                    keys.forEach(key -> replicas.withReplica(StoreKeys.parseGroupId(key), this::visitGroup));
+                });
+    }
+
+    private void visitGroup(Replica replica) {
+        if (!lacksIndex(replica)) {
+            finishGroup();
+            return;
+        }
+        String groupId = replica.getGroupId();
+        long position = replica.getCommitPosition();
+        Scan scan = Scan.newBuilder()
+                .setRange(RowSpace.getUserSpace(replica.getState()).encodeRange(UploadKeys.ALL_KEYS))
+                .setLimit(1)
+                .build();
+        replicas.queryRows(replica, rows -> rows.scanRows(scan).getRowsCount() > 0, hasValues -> {
+            if (hasValues) {
+                submitStep(groupId, position, runtime.getNowNanos());
+            } else {
+                finishGroup();
+            }
+        });
+    }
+
+    /** The replica has been at {@code position} since {@code progressNanos}. */
+    private void submitStep(String groupId, long position, long progressNanos) {
+        Call.Builder call = Call.newBuilder().setValueIndexStep(ValueIndexStep.getDefaultInstance());
+        call.getRequestBuilder().setGroupId(groupId);
+        Runnable check = () -> replicas.withReplica(groupId, replica -> checkGroup(replica, position, progressNanos));
+        callSubmitter.accept(
+                call.build(),
+                _ -> runtime.timers().scheduleAfter(runtime.intervals().getTickNanos(), check));
+    }
+
+    private void checkGroup(Replica replica, long previousPosition, long progressNanos) {
+        if (!lacksIndex(replica)) {
+            finishGroup();
+        } else if (replica.getCommitPosition() > previousPosition) {
+            submitStep(replica.getGroupId(), replica.getCommitPosition(), runtime.getNowNanos());
+        } else if (runtime.getNowNanos() - progressNanos
+                < TIMEOUT_LEASES * runtime.intervals().leaseNanos()) {
+            submitStep(replica.getGroupId(), previousPosition, progressNanos);
+        } else {
+            failure = "Group %s may keep unreferenced chunks of streamed values".formatted(replica.getGroupId());
+            finishGroup();
+        }
+    }
+
+    private void finishGroup() {
+        pendingGroupCount--;
+        advancePass();
+    }
+
+    private static boolean lacksIndex(Replica replica) {
+        GroupState state = replica.getState();
+        return replica.hasRows()
+                && (state.getValueIndexPhase() == ValueIndexPhase.VALUES_UNCHECKED
+                        || ValueIndexBuilder.isBuilding(state));
+    }
+}

@@ -6,6 +6,7 @@ import io.kopra.cli.command.BenchCommand;
 import io.kopra.cli.command.BenchCostsCommand;
 import io.kopra.cli.command.BenchMergeCommand;
 import io.kopra.cli.command.BenchProtocolCommand;
+import io.kopra.cli.command.BenchStoreCommand;
 import io.kopra.cli.command.CallCommand;
 import io.kopra.cli.command.CertCommand;
 import io.kopra.cli.command.ClusterCommand;
@@ -70,6 +71,7 @@ public final class Main {
             BenchCommand.class,
             BenchMergeCommand.class,
             BenchCostsCommand.class,
+            BenchStoreCommand.class,
             BenchProtocolCommand.class,
             VerifyCommand.class,
             CreateCacheCommand.class);

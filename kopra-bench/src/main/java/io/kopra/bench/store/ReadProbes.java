@@ -22,6 +22,8 @@ record ReadProbes(ModelNode node, ModelTraffic traffic, GroupSet groups, AdminCl
     private static final int MAX_COLD_SAMPLE_COUNT = 200;
     private static final int LARGE_GROUP_COUNT = 4;
     private static final double EXTRAPOLATED_GROUP_BYTES = 2e9;
+    private static final int MAX_IDLE_CHECK_COUNT = 30;
+    private static final Duration IDLE_INTERVAL = Duration.ofSeconds(2);
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
     /** Makes reads that are issued together overlap, so that they count as one step. */
@@ -29,6 +31,7 @@ record ReadProbes(ModelNode node, ModelTraffic traffic, GroupSet groups, AdminCl
 
     /** The node must have read no mailbox since its start. */
     ColdReads measureColdReads() throws IOException, InterruptedException {
+        waitUntilReadsStop();
         node.setDiskDelay(OVERLAP_DELAY);
         ColdReads reads = new ColdReads(
                 measureColdRead(Operation.LIST_PAGE, 0),
@@ -70,6 +73,20 @@ record ReadProbes(ModelNode node, ModelTraffic traffic, GroupSet groups, AdminCl
                 node.readSample().pageIo().requestReadCount() - startReadCount,
                 seconds,
                 seconds * EXTRAPOLATED_GROUP_BYTES / rowBytes);
+    }
+
+    /** The reads of a node's start would count as those of the first requests. Group 0 is busy, and so is not sampled. */
+    private void waitUntilReadsStop() throws IOException, InterruptedException {
+        traffic.runRead(Operation.FOLDER_COUNTS, 0);
+        for (int attempt = 0; attempt < MAX_IDLE_CHECK_COUNT; attempt++) {
+            long readCount = node.readSample().pageIo().requestReadCount();
+            Thread.sleep(IDLE_INTERVAL);
+            if (node.readSample().pageIo().requestReadCount() == readCount) {
+                return;
+            }
+        }
+        throw new IOException("The node still reads pages without a request after "
+                + IDLE_INTERVAL.multipliedBy(MAX_IDLE_CHECK_COUNT));
     }
 
     /** Each {@code operationIndex} reads other mailboxes. The busiest ones are omitted, because they are rarely cold. */

@@ -22,14 +22,14 @@ public final class StoreBenchOptions {
             paramLabel = "FACTOR",
             description =
                     "Divides the groups, cache, memtable and file size of a node with 1.7 TB and 16 GiB. Default: ${DEFAULT-VALUE}.")
-    public int scaleFactor = 1_024;
+    public int scaleFactor = 4_096;
 
     @Option(
             names = "--checkpoint-scale",
             paramLabel = "FACTOR",
             description =
                     "The highest divisor of the memtable and the file size. A higher one makes the fixed costs of checkpoints dominate the times. Default: ${DEFAULT-VALUE}.")
-    public int maxCheckpointScaleFactor = 128;
+    public int maxCheckpointScaleFactor = 256;
 
     @Option(
             names = "--median-messages",
@@ -49,13 +49,13 @@ public final class StoreBenchOptions {
             paramLabel = "N",
             description =
                     "Windows of aging without erasure, even if cleaning is steady sooner. A window is 1/12 of the erasure period. Default: ${DEFAULT-VALUE}.")
-    public int minAgingWindowCount = 1;
+    public int minAgingWindowCount = 36;
 
     @Option(
             names = "--max-aging-windows",
             paramLabel = "N",
             description = "Windows after which aging ends, even if cleaning is not steady. Default: ${DEFAULT-VALUE}.")
-    public int maxAgingWindowCount = 24;
+    public int maxAgingWindowCount = 54;
 
     @Option(
             names = "--erasure-windows",

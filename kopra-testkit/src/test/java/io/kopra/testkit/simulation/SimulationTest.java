@@ -56,6 +56,11 @@ class SimulationTest {
     void traceShowsTheCallsMessagesAndRecordsOfOneGroup() {
         List<String> lines = new ArrayList<>();
         SimulationRunner.traceSeed(7, "g1", lines::add);
+        // The faults of a seed may refuse every write of a group, so a script adds writes that succeed.
+        ScriptedCluster script = ScriptedCluster.startWithGroup();
+        script.cluster.addObserver(new Trace(script.cluster, "g1", lines::add));
+        script.commitWrites(ScriptedCluster.A, List.of("g0", "g1"), 1);
+
         assertThat(List.of(" is called: ", " answers: ", " syncs batch ", " fault 0 "))
                 .allSatisfy(event -> assertThat(lines).anyMatch(line -> line.contains(event)));
         assertThat(lines).noneMatch(line -> line.contains("group_id: \"g0\" accept"));

@@ -66,6 +66,7 @@ would mostly miss it. With shard generations, none of over 8,000 seeds with loss
 | A forced node that ran a recovery gave itself up, and no member could change the map | It stays until the recovery hands over |
 | A recovery handed the map to a majority without the system group's rows | It hands over once no admitted member joins that shard |
 | `node recover` waited for ever if the first survivor lacked the newest map | It takes the first that has it |
+| During a recovery, a lagging survivor dropped the last rows on the word of a witness, and the group came back empty | `Learner.dropsLastRows` |
 | A recovery whose map became provisional was never confirmed | `MapPlanner.hasSilentMajority` |
 
 For the first, setting `is_recovering` at the eviction was the first idea. But the forced node drops its rows in its resync, before any map, and the group would wait for a replacement node.
@@ -76,9 +77,12 @@ For the first, setting `is_recovering` at the eviction was the first idea. But t
 - **Frames in transit survived a rollback of all disks,** and made every node set its data aside. Real connections end with their processes, so the fault now discards those frames.
 - **The highest map version is not the live map** after a rollback with a wrong clock, and neither is the last new one. A map from before a loss counts again once a node adopts it.
 - **Grants were matched by incarnation,** which a rollback repeats. That gave false `commit rule` violations.
+- **The simulated operator restarted nodes that were stuck.** No manual says so, and it hid the first two bugs below. It no longer does.
 
 ## Open
 
-- A running node reports the branch of a starting one as a conflict until it restarts, if a recovery's executor is lost before it has sent its map. The simulated operator restarts it.
-- A forced node that loses its majority ignores the peers that it skipped, and they wait for it. The simulated operator restarts it after 50 lease durations.
+- A running node reports the branch of a starting one as a conflict until it restarts, if a recovery's executor is lost before it has sent its map.
+- A forced node that loses its majority ignores the peers that it skipped, and they wait for it.
 - A rollback can repeat a ballot, since incarnations are counted. Only the history ids tell its entries apart.
+- If a skipped member gives a witness a later stable position after the forced node's resync, and is then evicted, that group has no rows and its shard's join never ends (seed 301638 at "Keep the recovery member while a member joins the system shard").
+  Setting `is_recovering` at the eviction should fix it, now that a replica keeps its last rows.

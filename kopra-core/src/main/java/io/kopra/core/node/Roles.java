@@ -34,6 +34,7 @@ import io.kopra.core.coordinator.ShardShedding;
 import io.kopra.core.coordinator.Takeovers;
 import io.kopra.core.erasure.ErasureBarrier;
 import io.kopra.core.erasure.ErasureResponder;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Acceptor;
 import io.kopra.core.paxos.BatchFollower;
 import io.kopra.core.paxos.Elections;
@@ -398,7 +399,11 @@ final class Roles {
                 repairer.handleFetch(replica, site, message.getFetch());
             }
             case LEARN -> {
-                learner.handleLearn(replica, site, message.getLearn());
+                learner.handleLearn(
+                        replica,
+                        SiteSets.remove(voters.getLiveSites(), localVoter.getSite()),
+                        site,
+                        message.getLearn());
                 repairer.requestElectionIfRefused(replica, message.getLearn());
             }
             case POSITION_QUERY -> currentReads.handleQuery(replica, site, message.getPositionQuery());

@@ -5,6 +5,7 @@ import io.kopra.api.Limits;
 import io.kopra.core.cluster.ReplyQueue;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.model.Placements;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.Fetch;
 import io.kopra.core.proto.GroupRecord;
@@ -250,7 +251,19 @@ public final class Learner {
                 : Math.clamp(2L * fetch.getPreviousReplyBytes(), TARGET_REPLY_BYTES, MAX_REPLY_BYTES);
     }
 
-    public void handleLearn(Replica replica, int site, Learn learn) {
+    /** Returns whether {@code learn} would drop rows that no live site can replace. A recovery may still need them. */
+    private static boolean dropsLastRows(Replica replica, int otherLiveSites, Learn learn) {
+
+        return replica.hasRows()
+                && replica.getCommitPosition() > 0
+                && learn.getFirstPosition() - 1 > replica.getCommitPosition()
+                && (Placements.getRowSites(learn.getState().getPlacement()) & otherLiveSites) == 0;
+    }
+
+    public void handleLearn(Replica replica, int otherLiveSites, int site, Learn learn) {
+        if (dropsLastRows(replica, otherLiveSites, learn)) {
+            return;
+        }
         if (!runtime.isDiskFull()) {
             applyLearn(replica, site, learn);
             return;

@@ -5,22 +5,25 @@ import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
 import static io.kopra.testkit.simulation.ScriptedCluster.D;
 import static io.kopra.testkit.simulation.ScriptedCluster.E;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ReplicaStatus;
+import io.kopra.api.proto.SetPlacement;
 import io.kopra.testkit.simulation.cluster.MembershipHistory;
 import io.kopra.testkit.simulation.cluster.SeededRandom;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Seeded schedules in which a majority of the disks is lost, and the recovery meets writes and further faults. Commits may
- * be lost, so the simulator's model does not apply, but all sites must agree on what is left.
+ * Seeded schedules in which a majority of the disks is lost, and the recovery meets writes and further faults. All sites
+ * must agree on what is left.
  */
 class RecoveryScenarioTest {
     private static final List<Integer> SITES = List.of(A, B, C, D, E);
@@ -70,6 +73,52 @@ class RecoveryScenarioTest {
         script.commitWrites(A, GROUP_IDS, 1);
         script.runFor(2 * LEASE_NANOS);
         GROUP_IDS.forEach(this::assertReplicasAgree);
+    }
+
+    @Test
+    void laggingSurvivorKeepsItsRowsWhileOnlyWitnessesHaveJoined() {
+        commitPlacement("a", "b", "c", "d");
+        script.commitWrites(A, List.of(GROUP_ID), 2);
+        script.runFor(LEASE_NANOS);
+        Runnable endLag = script.isolateSites(D);
+        script.runFor(2 * LEASE_NANOS);
+        commitPlacement("a", "b", "c");
+        script.commitWrites(A, List.of(GROUP_ID), 3);
+        script.runFor(LEASE_NANOS);
+        commitPlacement("b", "c", "d");
+        script.runFor(LEASE_NANOS);
+
+        List.of(A, B, C)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        script.runFor(5 * LEASE_NANOS);
+        endLag.run();
+        Runnable deliverCopies = script.addRule(transmission -> {
+            if (transmission.getReceiver().getSite() != A
+                    && transmission.getFrame().getNodeMessagesList().stream()
+                            .anyMatch(message -> message.getMembership().hasCopyReply())) {
+                transmission.dropFrame();
+            }
+        });
+
+        declareLostMembers();
+        script.runFor(20 * LEASE_NANOS);
+        deliverCopies.run();
+        script.awaitSettledMembers();
+
+        assertThat(script.readCount(GROUP_ID, D)).isEqualTo(2);
+    }
+
+    private void commitPlacement(String... fullSites) {
+        SetPlacement.Builder placement =
+                SetPlacement.newBuilder().setHomeSite(fullSites[0]).addAllFullSites(List.of(fullSites));
+        script.awaitSuccesses(List.of(script.execute(
+                A,
+                script.createRequest(GROUP_ID)
+                        .setCommit(script.testbed
+                                .client()
+                                .createCommit(script.testbed.registry().allocateId())
+                                .setSetPlacement(placement))
+                        .build())));
     }
 
     private void runWrites(SeededRandom random, long durationNanos) {

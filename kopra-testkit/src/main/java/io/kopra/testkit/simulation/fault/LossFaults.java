@@ -1,7 +1,6 @@
 package io.kopra.testkit.simulation.fault;
 
 import io.kopra.api.proto.MembershipChange;
-import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ShardRecords;
@@ -17,8 +16,6 @@ import java.util.concurrent.TimeUnit;
 /** Implements each {@link LossKind}. Where a shard is left without a majority, the {@link Operator} recovers it. */
 final class LossFaults {
     private static final long MAX_CLOCK_ERROR_MILLIS = Duration.ofDays(365).toMillis();
-
-    private static final int FORCED_START_TIMEOUT_LEASES = 50;
 
     private LossFaults() {}
 
@@ -44,13 +41,6 @@ final class LossFaults {
                 fault.reportNotice("forces the start of " + forced);
                 forced.changeMembership(
                         MembershipChange.newBuilder().setForceStart(true).build(), _ -> {});
-                // It stays forced until it restarts. If it loses its majority meanwhile, the skipped peers wait for it.
-                fault.cluster
-                        .getScheduler()
-                        .scheduleAfter(
-                                FORCED_START_TIMEOUT_LEASES
-                                        * fault.cluster.getSettings().getLeaseNanos(),
-                                () -> restartIfWaiting(forced));
             });
         });
     }
@@ -158,13 +148,6 @@ final class LossFaults {
             clockError.addUndoAction(() -> machine.getHardware().clock.stepWallClock(-deltaMillis));
         }
         clockError.scheduleAfter(fault.drawDurationNanos(1.5, 5), clockError::endFault);
-    }
-
-    private static void restartIfWaiting(Machine machine) {
-        NodeStatus status = machine.getStatus();
-        if (status != null && !status.getWaitingReason().isEmpty()) {
-            machine.killProcess().run();
-        }
     }
 
     private static Fault startLag(Fault fault, List<Integer> laggingSites) {

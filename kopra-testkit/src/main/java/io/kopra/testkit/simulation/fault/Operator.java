@@ -79,6 +79,10 @@ final class Operator {
     }
 
     private void selectMap(ShardMap shardMap) {
+        Violation.requireTrue(
+                cluster.getMembership().hasPermittedMapLoss(),
+                "one map",
+                "A node reports a conflict although no map was lost");
         for (Machine machine : cluster.getMachines()) {
             ShardMap ownMap = machine.getShardMap();
             if (ownMap != null && MapConflicts.haveConflict(ownMap, shardMap)) {
@@ -87,10 +91,6 @@ final class Operator {
                 machine.getData().allowLossReport();
                 machine.changeMembership(
                         MembershipChange.newBuilder().setSelectMap(shardMap).build(), _ -> {});
-            } else if (conflictCount == 2 * CONFLICT_POLL_COUNT && reportsConflict(machine)) {
-                // A running node gets no map from a starting one, and reports its branch as a conflict until it
-                // restarts.
-                machine.killProcess().run();
             }
         }
     }

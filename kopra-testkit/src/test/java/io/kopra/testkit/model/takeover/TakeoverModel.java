@@ -20,10 +20,10 @@ import static io.kopra.testkit.model.takeover.ModelState.Field.REPLACEMENT_COUNT
 import static io.kopra.testkit.model.takeover.ModelState.Field.TERM;
 import static io.kopra.testkit.model.takeover.ModelState.Field.VOTE;
 
+import io.kopra.testkit.model.Model;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * successor. Any accept that a ballot has proposed may arrive at any later time, any number of times, or never. A site
  * may start a term at any time, so failure detection is arbitrary.
  */
-final class TakeoverModel {
+final class TakeoverModel implements Model<ModelState> {
     static final int HOME = 0;
     static final int SUCCESSOR = 1;
 
@@ -52,13 +52,6 @@ final class TakeoverModel {
      * @param replacementCount how often the last site's voter may be replaced
      */
     record Scope(int siteCount, List<Ballot> ballots, int positionCount, boolean hasReads, int replacementCount) {}
-
-    record Step(String name, int firstArgument, int secondArgument, Consumer<ModelState> action) {
-        @Override
-        public String toString() {
-            return "%s(%d, %d)".formatted(name, firstArgument, secondArgument);
-        }
-    }
 
     private static final int NO_GRANT = 0;
     private static final int PLAIN_GRANT = 1;
@@ -89,14 +82,26 @@ final class TakeoverModel {
                 .toList();
     }
 
-    ModelState createInitialState() {
+    @Override
+    public ModelState createInitialState() {
         ModelState state = new ModelState();
         state.setValue(IS_STARTED, 0, 1);
         return state;
     }
 
-    List<Step> listSteps(ModelState state) {
-        List<Step> steps = new ArrayList<>();
+    @Override
+    public ModelState copyState(ModelState state) {
+        return new ModelState(state);
+    }
+
+    @Override
+    public long computeFingerprint(ModelState state) {
+        return state.computeFingerprint();
+    }
+
+    @Override
+    public List<Step<ModelState>> listSteps(ModelState state) {
+        List<Step<ModelState>> steps = new ArrayList<>();
         for (int ballot = 0; ballot < ballots.size(); ballot++) {
             if (state.getValue(IS_STARTED, ballot) == 0) {
                 addElectionSteps(state, ballot, steps);
@@ -112,7 +117,7 @@ final class TakeoverModel {
             addGrantSteps(state, SUCCESSOR, site, steps);
         }
         if (state.getValue(BACKLOG, SUCCESSOR) != 0) {
-            steps.add(new Step("readBacklog", SUCCESSOR, 0, next -> {
+            steps.add(new Step<>("readBacklog", SUCCESSOR, 0, next -> {
                 raiseMark(next, SUCCESSOR, next.getValue(BACKLOG, SUCCESSOR));
                 next.setValue(BACKLOG, SUCCESSOR, 0);
             }));
@@ -120,13 +125,13 @@ final class TakeoverModel {
         if (state.getValue(REPLACEMENT_COUNT, 0) < scope.replacementCount()) {
             IntStream.range(0, 1 << scope.siteCount())
                     .filter(sources -> Integer.bitCount(sources) == scope.siteCount() / 2 + 1)
-                    .forEach(
-                            sources -> steps.add(new Step("replace", sources, 0, next -> replaceVoter(next, sources))));
+                    .forEach(sources ->
+                            steps.add(new Step<>("replace", sources, 0, next -> replaceVoter(next, sources))));
         }
         return steps;
     }
 
-    private void addElectionSteps(ModelState state, int ballot, List<Step> steps) {
+    private void addElectionSteps(ModelState state, int ballot, List<Step<ModelState>> steps) {
         int owner = ballots.get(ballot).getSite();
         if (state.getValue(PROMISED_BALLOT, owner) > ballot) {
             return;
@@ -134,18 +139,18 @@ final class TakeoverModel {
         if (canSkipPrepare(state, ballot)) {
             int logEnd =
                     encodeEnd(decodeBallot(state.getValue(LOG_END, owner)), state.getValue(COMMIT_POSITION, owner));
-            steps.add(new Step("skipPrepare", ballot, owner, next -> startBallot(next, ballot, logEnd)));
+            steps.add(new Step<>("skipPrepare", ballot, owner, next -> startBallot(next, ballot, logEnd)));
         }
         int promisedSites = state.getValue(PROMISED_SITES, ballot);
         if (Integer.bitCount(promisedSites) > scope.siteCount() / 2) {
             int logEnd = state.getValue(HIGHEST_PROMISED_END, ballot);
             if (canVote(state, owner, ballot)) {
-                steps.add(new Step("winElection", ballot, owner, next -> startBallot(next, ballot, logEnd)));
+                steps.add(new Step<>("winElection", ballot, owner, next -> startBallot(next, ballot, logEnd)));
             }
         } else if (owner == ballots.get(ballot).originSite()) {
             selectSites(site -> (promisedSites == 0 ? site == owner : (promisedSites >> site & 1) == 0)
                             && canVote(state, site, ballot))
-                    .forEach(site -> steps.add(new Step("promise", ballot, site, next -> {
+                    .forEach(site -> steps.add(new Step<>("promise", ballot, site, next -> {
                         next.setValue(PROMISED_BALLOT, site, ballot);
                         next.setValue(PROMISED_SITES, ballot, promisedSites | 1 << site);
                         next.raiseValue(HIGHEST_PROMISED_END, ballot, next.getValue(LOG_END, site));
@@ -194,11 +199,11 @@ final class TakeoverModel {
         acceptLog(state, owner, encodeEnd(ballot, lastPosition));
     }
 
-    private void addLeaderSteps(ModelState state, int ballot, List<Step> steps) {
+    private void addLeaderSteps(ModelState state, int ballot, List<Step<ModelState>> steps) {
         int owner = ballots.get(ballot).getSite();
         int lastPosition = state.getValue(LAST_POSITION, ballot);
         if (lastPosition < scope.positionCount() && canVote(state, owner, ballot)) {
-            steps.add(new Step("propose", ballot, lastPosition + 1, next -> {
+            steps.add(new Step<>("propose", ballot, lastPosition + 1, next -> {
                 next.setValue(LAST_POSITION, ballot, lastPosition + 1);
                 next.setValue(ENTRY, ballot, lastPosition + 1, ballot);
                 acceptLog(next, owner, encodeEnd(ballot, lastPosition + 1));
@@ -207,12 +212,12 @@ final class TakeoverModel {
         for (int position = state.getValue(ADOPTED_POSITION, ballot); position <= lastPosition; position++) {
             int logEnd = encodeEnd(ballot, position);
             selectSites(site -> state.getValue(LOG_END, site) < logEnd && canVote(state, site, ballot))
-                    .forEach(
-                            site -> steps.add(new Step("accept", logEnd, site, next -> acceptLog(next, site, logEnd))));
+                    .forEach(site ->
+                            steps.add(new Step<>("accept", logEnd, site, next -> acceptLog(next, site, logEnd))));
         }
         int announcedPosition = state.getValue(ANNOUNCED_POSITION, ballot);
         if (canCommit(state, ballot, announcedPosition + 1)) {
-            steps.add(new Step(
+            steps.add(new Step<>(
                     "commit",
                     ballot,
                     announcedPosition + 1,
@@ -220,7 +225,7 @@ final class TakeoverModel {
         }
         // A commit notice, or a fetch. Only the home and the successor act on their commit positions.
         selectSites(site -> site <= SUCCESSOR && state.getValue(COMMIT_POSITION, site) < announcedPosition)
-                .forEach(site -> steps.add(new Step("learn", ballot, site, next -> {
+                .forEach(site -> steps.add(new Step<>("learn", ballot, site, next -> {
                     int position = next.getValue(COMMIT_POSITION, site) + 1;
                     next.setValue(COMMIT_POSITION, site, position);
                     next.raiseValue(PROMISED_BALLOT, site, ballot);
@@ -280,46 +285,47 @@ final class TakeoverModel {
     }
 
     /** A site starts a term of its own, or hears of one. A restart changes nothing unless the defect makes it. */
-    private void addTermSteps(ModelState state, int site, List<Step> steps) {
+    private void addTermSteps(ModelState state, int site, List<Step<ModelState>> steps) {
         ballots.stream()
                 .mapToInt(Ballot::term)
                 .distinct()
                 .filter(term -> term > state.getValue(TERM, site)
                         && (term % 2 == site || state.getValue(TERM, term % 2) >= term))
-                .forEach(term -> steps.add(new Step("raiseTerm", term, site, next -> next.setValue(TERM, site, term))));
+                .forEach(term ->
+                        steps.add(new Step<>("raiseTerm", term, site, next -> next.setValue(TERM, site, term))));
         if (defect == Defect.RESTART_FORGETS_TERM) {
-            steps.add(new Step("restart", site, 0, next -> next.setValue(TERM, site, 0)));
+            steps.add(new Step<>("restart", site, 0, next -> next.setValue(TERM, site, 0)));
         }
         if (defect == Defect.RESTART_FORGETS_SUBSTITUTION
                 && state.getValue(GRANT_KIND, SUCCESSOR, site) == LISTING_GRANT) {
-            steps.add(
-                    new Step("restart", site, 0, next -> next.setValue(GRANT_KIND, SUCCESSOR, site, FORGOTTEN_GRANT)));
+            steps.add(new Step<>(
+                    "restart", site, 0, next -> next.setValue(GRANT_KIND, SUCCESSOR, site, FORGOTTEN_GRANT)));
         }
     }
 
-    private void addGrantSteps(ModelState state, int holder, int grantor, List<Step> steps) {
+    private void addGrantSteps(ModelState state, int holder, int grantor, List<Step<ModelState>> steps) {
         // Without reads, a grant from before the holder's term would only add marks, which disable steps.
         if (holder == grantor || (!scope.hasReads() && state.getValue(TERM, grantor) < 2 - holder)) {
             return;
         }
         int logEnd = state.getValue(LOG_END, grantor);
         int grantKind = state.getValue(GRANT_KIND, holder, grantor);
-        steps.add(new Step("grantWithList", holder, grantor, next -> {
+        steps.add(new Step<>("grantWithList", holder, grantor, next -> {
             setGrant(next, holder, grantor, LISTING_GRANT);
             raiseMark(next, holder, logEnd);
         }));
         if (holder == SUCCESSOR && logEnd > state.getValue(LOG_END, holder) && decodePosition(logEnd) > 0) {
-            steps.add(new Step("grantWithBacklog", holder, grantor, next -> {
+            steps.add(new Step<>("grantWithBacklog", holder, grantor, next -> {
                 setGrant(next, holder, grantor, LISTING_GRANT);
                 next.raiseValue(BACKLOG, holder, logEnd);
             }));
         }
         boolean usesPlainGrants = defect == Defect.SKIPS_WITH_PLAIN_GRANTS || defect == Defect.READS_WITH_PLAIN_GRANTS;
         if (holder == SUCCESSOR && grantKind == NO_GRANT && usesPlainGrants) {
-            steps.add(new Step("grantPlain", holder, grantor, next -> setGrant(next, holder, grantor, PLAIN_GRANT)));
+            steps.add(new Step<>("grantPlain", holder, grantor, next -> setGrant(next, holder, grantor, PLAIN_GRANT)));
         }
         if (scope.hasReads() && grantKind != NO_GRANT) {
-            steps.add(new Step("expire", holder, grantor, next -> setGrant(next, holder, grantor, NO_GRANT)));
+            steps.add(new Step<>("expire", holder, grantor, next -> setGrant(next, holder, grantor, NO_GRANT)));
         }
     }
 
@@ -359,8 +365,8 @@ final class TakeoverModel {
     }
 
     /** Returns the name of the invariant that {@code state} violates, if any. */
-    @Nullable
-    String findViolation(ModelState state) {
+    @Override
+    public @Nullable String findViolation(ModelState state) {
         for (int ballot = 0; ballot < ballots.size(); ballot++) {
             for (int position = 1; hasMajorityVote(state, ballot, position); position++) {
                 if (state.getValue(CHOSEN_ENTRY, position) != state.getValue(ENTRY, ballot, position) + 1) {

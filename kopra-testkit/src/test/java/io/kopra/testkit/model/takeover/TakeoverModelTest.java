@@ -2,6 +2,7 @@ package io.kopra.testkit.model.takeover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.testkit.model.ModelSearch;
 import io.kopra.testkit.model.takeover.TakeoverModel.Ballot;
 import io.kopra.testkit.model.takeover.TakeoverModel.Scope;
 import java.util.List;

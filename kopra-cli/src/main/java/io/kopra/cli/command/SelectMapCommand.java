@@ -54,7 +54,7 @@ final class SelectMapCommand implements KopraCommand {
     private static String describeRisk(ShardMap selected, List<String> addresses) {
         return """
                 Nothing was changed. The selected map has the nodes %s. The nodes at %s have a conflicting one, whose changes are undone:
-                - a node that is no member of the selected map sets its data aside;
+                - a node that is no member of the selected map, or could commit without its voters, sets its data aside;
                 - any other deletes the shards that the selected map does not give it;
                 - commits that only those copies have are lost.
                 A node that `force-start` or `recover` has given up in that branch must start empty. To go on, add --accept-data-loss.""".formatted(

@@ -52,6 +52,30 @@ public final class MapConflicts {
         return ShardRecords.isEvicted(received, memberId) && !ShardRecords.isEvicted(own, senderId);
     }
 
+    /**
+     * Returns whether {@code node} would keep a shard of {@code selected} whose logs its {@code own} branch may have continued
+     * without that map's sources. Their entries would then be applied to each other's rows.
+     */
+    public static boolean keepsForkedShard(ShardMap own, ShardMap selected, NodeRecord node) {
+        if (!haveConflict(own, selected) || canLeaveBranch(own, selected, node)) {
+            return false;
+        }
+        MapBranch ancestor = MapBranches.findCommonAncestor(own, selected);
+        return IntStream.range(0, own.getShardsCount()).anyMatch(index -> {
+            Shard before = own.getShards(index);
+            Shard after = selected.getShards(index);
+            int unknownSourceCount = ShardRecords.countSources(
+                    after, id -> id > ancestor.getLastMemberId() || ShardRecords.isEvicted(own, id));
+            // A forced start skips only a minority, which the operator starts empty. That omits their replacements.
+            boolean mayHaveSkippedReplacement = before.getResetToken() != after.getResetToken()
+                    && ShardRecords.countSources(after, id -> id > ancestor.getLastMemberId()) > 0;
+            return Stream.of(before, after)
+                            .allMatch(shard -> ShardRecords.isStoredBy(shard, node.getSite(), node.getMemberId()))
+                    && hasMoved(before, after, ancestor, node)
+                    && (unknownSourceCount >= ShardRecords.getMajority(after) || mayHaveSkippedReplacement);
+        });
+    }
+
     private static @Nullable ShardMap findWinner(ShardMap first, ShardMap second) {
         List<ShardMap> maps = Stream.of(first, second).sorted(VERSION_ORDER).toList();
         ShardMap lower = maps.getFirst();

@@ -87,6 +87,34 @@ class MapConflictsTest {
                 .allMatch(map -> MapBranches.migrateMap(map).equals(map));
     }
 
+    @Test
+    void shardIsForkedAfterAForcedStartButNotAfterARebuild() {
+        ShardMap.Builder first = FIRST_MAP.toBuilder().setLastMemberId(5).clearShards();
+        List.of(3, 4, 5).forEach(memberId -> first.addMembersBuilder().setMemberId(memberId));
+        first.addShardsBuilder().setEpoch(1).addAllMemberIds(List.of(1, 2, 3, 4, 5));
+        ShardMap selected = replaceMember(first.build(), 1, 0);
+        ShardMap branch = createBranch(first.build());
+        NodeRecord node = NodeRecord.newBuilder().setMemberId(1).build();
+
+        assertThat(MapConflicts.keepsForkedShard(replaceMember(branch, 2, 7), selected, node))
+                .isTrue();
+        assertThat(MapConflicts.keepsForkedShard(replaceMember(branch, 2, 0), selected, node))
+                .isFalse();
+        assertThat(MapConflicts.keepsForkedShard(branch, replaceMember(first.build(), 1, 7), node))
+                .isFalse();
+    }
+
+    private static ShardMap replaceMember(ShardMap parent, int site, long resetToken) {
+        ShardMap.Builder next =
+                parent.toBuilder().setVersion(parent.getVersion() + 1).setLastMemberId(6);
+        next.getMembersBuilder(site).setMemberId(6);
+        next.getShardsBuilder(0)
+                .setEpoch(next.getVersion())
+                .setMemberIds(site, 6)
+                .setResetToken(resetToken);
+        return next.build();
+    }
+
     private static ShardMap createBranch(ShardMap parent) {
         return ProvisionalMaps.markConfirmed(ProvisionalMaps.markProvisional(parent, parent, 0));
     }

@@ -5,6 +5,7 @@ import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.SyncWatermark;
 import io.kopra.core.model.MapBranches;
+import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.PeerRecord;
@@ -107,6 +108,10 @@ public final class Runs {
         if (ShardRecords.findMemberById(next, memberId) == null) {
             return "Member %d was replaced or decommissioned: shard map version %d does not contain it"
                     .formatted(memberId, next.getVersion());
+        }
+        if (MapConflicts.keepsForkedShard(previous, next, own)) {
+            return "Shard map version %d is from a branch whose logs may differ from those of member %d"
+                    .formatted(next.getVersion(), memberId);
         }
         for (int shard = 0; shard < next.getShardsCount(); shard++) {
             Shard before = previous.getShards(shard);

@@ -67,10 +67,7 @@ final class QueueChecker {
         Delivery delivery = new Delivery(receiverGroupId, action.id());
         List<Message> messages = messagesByDelivery.get(delivery);
         requireTrue(
-                consumptions.get(delivery).stream()
-                                .filter(event -> event.node.isPrefixOf(node))
-                                .count()
-                        < messages.size(),
+                canConsume(delivery, node),
                 "queue exactly once",
                 "%s consumes action %d, which was consumed before or never sent",
                 receiverGroupId,
@@ -89,7 +86,9 @@ final class QueueChecker {
     void discardOwnMessages(String groupId, HistoryNode node) {
         Message message = findLastMessage(new Channel(groupId, groupId), node);
         for (; message != null; message = message.predecessor) {
-            consumptions.put(message.delivery, new Event(node, ++lastSequence));
+            if (canConsume(message.delivery, node)) {
+                consumptions.put(message.delivery, new Event(node, ++lastSequence));
+            }
         }
     }
 
@@ -124,6 +123,14 @@ final class QueueChecker {
                                     first.sending.node.position,
                                     first.channel));
         }
+    }
+
+    /** Returns whether the history of {@code node} has consumed {@code delivery} less often than it was sent. */
+    private boolean canConsume(Delivery delivery, HistoryNode node) {
+        return consumptions.get(delivery).stream()
+                        .filter(event -> event.node.isPrefixOf(node))
+                        .count()
+                < messagesByDelivery.get(delivery).size();
     }
 
     /** A consumption counts even if the receiver has lost it, because the sender has been told of it. */

@@ -39,6 +39,18 @@ class QueueCheckerTest {
         assertViolates("queue exactly once", () -> checker.revokeNode(senderNode));
     }
 
+    @Test
+    void acceptsOneConsumptionOfAnActionThatIsSentAgainAfterADeletion() {
+        checker.enqueueMessages("g", appendNode(tree), createAction(4, firstMessage));
+        checker.consumeMessage("g", appendNode(tree), firstMessage);
+        checker.discardOwnMessages("g", appendNode(tree));
+        checker.enqueueMessages("g", appendNode(tree), createAction(4, firstMessage));
+
+        checker.consumeMessage("g", appendNode(tree), firstMessage);
+
+        assertViolates("queue exactly once", () -> checker.consumeMessage("g", appendNode(tree), firstMessage));
+    }
+
     private static HistoryNode appendNode(HistoryTree tree) {
         HistoryNode parent = tree.getDurableEnd();
         HistoryNode node = new HistoryNode(parent, parent.position + 1, null, parent.state, parent.ballot, 0);

@@ -67,7 +67,7 @@ final class ResponseChecker {
     @Nullable
     HistoryNode checkResponse(Request request, Arrival arrival, Response response) {
         String source = "request " + request.getRequestId();
-        if (response.hasError() && !describesState(request, arrival, response, source)) {
+        if (response.hasError() && !describesState(request, response, source)) {
             return null;
         }
         HistoryNode node = consensus.announceState(
@@ -236,13 +236,7 @@ final class ResponseChecker {
                 position);
     }
 
-    private boolean describesState(Request request, Arrival arrival, Response response, String source) {
-        if (response.getError().getCode() == ErrorCode.INVALID_REQUEST
-                && request.getRead().getConsistency() == Consistency.AT_LEAST
-                && request.getRead().getPosition()
-                        > arrival.floor.findVisiblePrefix().getClientPosition()) {
-            return false;
-        }
+    private boolean describesState(Request request, Response response, String source) {
         return !request.getCommit().hasResolveDeadLetter()
                 && switch (response.getError().getCode()) {
                     case CONDITION_FAILED, PROCEDURE_FAILED, STALE_POSITION -> true;

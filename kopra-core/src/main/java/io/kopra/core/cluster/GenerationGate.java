@@ -1,6 +1,8 @@
 package io.kopra.core.cluster;
 
+import io.kopra.api.Shards;
 import io.kopra.core.model.ShardRecords;
+import java.util.BitSet;
 
 /**
  * Whether this node waits for a new generation of its shards (journal/shard-generations.md). Meanwhile it neither grants nor uses
@@ -8,7 +10,8 @@ import io.kopra.core.model.ShardRecords;
  * the generation.
  */
 public final class GenerationGate {
-
+    private final BitSet unconfirmedShards = new BitSet();
+    private int shardCount;
     private boolean isGenerationRequired;
 
     /** Returns whether this node's shards may have lost commits, and no map has given them a new generation since. */
@@ -20,7 +23,23 @@ public final class GenerationGate {
         isGenerationRequired = isRequired;
     }
 
+    /** Also blocks {@code shard}, whose previous reset token a peer may still serve under a lease, until {@link #confirmResets}. */
+    public void addUnconfirmedReset(int shard, int shardCount) {
+        unconfirmedShards.set(shard);
+        this.shardCount = shardCount;
+    }
+
+    public void confirmResets() {
+        unconfirmedShards.clear();
+    }
+
+    public boolean blocksLeases() {
+        return isGenerationRequired || !unconfirmedShards.isEmpty();
+    }
+
     public boolean blocksGroup(String groupId) {
-        return isGenerationRequired && !groupId.equals(ShardRecords.SYSTEM_GROUP_ID);
+        return blocksLeases()
+                && (isGenerationRequired || unconfirmedShards.get(Shards.computeShard(groupId, shardCount)))
+                && !groupId.equals(ShardRecords.SYSTEM_GROUP_ID);
     }
 }

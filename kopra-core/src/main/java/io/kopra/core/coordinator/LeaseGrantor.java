@@ -22,6 +22,8 @@ import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Answers lease requests with the change list and a grant, and remembers how long each grant lasts. */
@@ -68,6 +70,12 @@ public final class LeaseGrantor {
 
     /** The grants that an earlier incarnation may have issued, to any site. */
     private final ConfirmedCountdown earlierGrants;
+
+    /** By member id, the grants under which a member that is not known to have {@link #resetVersion} may serve old reset tokens. */
+    private final Map<Integer, ConfirmedCountdown> grantsBeforeReset = new HashMap<>();
+
+    /** The version of the latest shard map that has changed the reset token of a shard of this node. */
+    private long resetVersion;
 
     private long lastReplyId;
 
@@ -149,7 +157,7 @@ public final class LeaseGrantor {
         // A holder that can send but not receive would otherwise hold up commits with grants that it cannot use.
         if (request.getAcknowledgedReplyId() >= holder.lastGrantingReplyId
                 && !request.getDeclinesGrant()
-                && !topology.getGenerationGate().isGenerationRequired()
+                && !topology.getGenerationGate().blocksLeases()
                 && peerRecords.hasFencedEarlierIncarnations(peer.getMemberId(), reply.getHolderIncarnation())) {
             long grantNanos = runtime.intervals().getGrantNanos();
             holder.lastGrantingReplyId = lastReplyId;
@@ -242,11 +250,13 @@ public final class LeaseGrantor {
             }
         }
         formerGrants.values().removeIf(grant -> grant.countdown().measureLeftNanos() == 0);
+        confirmResetsIfSafe();
     }
 
     /** Counts the grants to each member that was a voter in {@code previous}, and is not now, as grants to its site. */
     public void handleNewMap(ShardMap previous) {
         ShardMap current = topology.getShardMap();
+        recordResets(previous, current);
         for (int shard = 0; shard < current.getShardsCount(); shard++) {
             for (int site = 0; site < current.getSitesCount(); site++) {
                 int voterId = ShardRecords.getVoterId(previous.getShards(shard), site);
@@ -259,11 +269,44 @@ public final class LeaseGrantor {
         }
     }
 
+    /** A current read with a new reset token needs a majority that has confirmed it, which intersects that of any older lease. */
+    private void recordResets(ShardMap previous, ShardMap current) {
+        Set<Integer> holderIds = new TreeSet<>();
+        for (int shard = 0; shard < current.getShardsCount(); shard++) {
+            if (topology.findVoters(shard) != null
+                    && previous.getShards(shard).getResetToken()
+                            != current.getShards(shard).getResetToken()) {
+                topology.getGenerationGate().addUnconfirmedReset(shard, current.getShardsCount());
+                holderIds.addAll(previous.getShards(shard).getMemberIdsList());
+                resetVersion = current.getVersion();
+            }
+        }
+        holderIds.remove(topology.getMemberId());
+        for (int memberId : holderIds) {
+            ConfirmedCountdown grant = getHolder(memberId).grant;
+            grantsBeforeReset.put(
+                    memberId,
+                    (grant.measureLeftNanos() > earlierGrants.measureLeftNanos() ? grant : earlierGrants)
+                            .copyCountdown());
+        }
+        confirmResetsIfSafe();
+    }
+
+    private void confirmResetsIfSafe() {
+        grantsBeforeReset.values().removeIf(grant -> grant.measureLeftNanos() == 0);
+        if (grantsBeforeReset.isEmpty()) {
+            topology.getGenerationGate().confirmResets();
+        }
+    }
+
     /** A former voter that knows of its replacement serves no more reads there, so a planned move waits for no lease. */
     public void recordAdoptedMap(int memberId, long shardMapVersion) {
         FormerGrant grant = formerGrants.get(memberId);
         if (grant != null && shardMapVersion >= grant.shardMapVersion()) {
             formerGrants.remove(memberId);
+        }
+        if (shardMapVersion >= resetVersion && grantsBeforeReset.remove(memberId) != null) {
+            confirmResetsIfSafe();
         }
     }
 

@@ -103,6 +103,7 @@ public final class CurrentReads {
 
     private boolean canReadLocally(Placement placement, VoterSet voters, ClockEvidence evidence) {
         return runtime.settings().readPolicy() != NodeSettings.ReadPolicy.QUORUM
+                && !localVoter.topology().getGenerationGate().blocksLeases()
                 && leases.coversRequest(voters, placement, evidence);
     }
 

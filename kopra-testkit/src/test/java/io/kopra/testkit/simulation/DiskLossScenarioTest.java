@@ -18,7 +18,6 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.CopyChunk;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeMessage;
@@ -190,7 +189,7 @@ class DiskLossScenarioTest {
         // Only witnesses of this group survived, so it has its position and no rows.
         assertThat(script.getCounter(A, "emptied_groups")).isEqualTo(1);
         // One generation is for the recovery, and one because D started with no verified majority.
-        assertThat(countGenerations()).isEqualTo(2);
+        assertThat(script.countGenerations()).isEqualTo(2);
         assertThat(script.commitWrite(A)).isEqualTo(2);
         assertThat(script.cluster.getMembership().getLatestMap().getRecoveryMemberId())
                 .isZero();
@@ -230,7 +229,7 @@ class DiskLossScenarioTest {
 
         assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
                 .allMatch(shard -> shard.getGeneration() != 0);
-        assertThat(countGenerations()).isEqualTo(1);
+        assertThat(script.countGenerations()).isEqualTo(1);
         assertThat(List.of(A, B, C)).allMatch(site -> script.getCounter(site, "emptied_groups") == 0);
         script.auditCluster();
     }
@@ -299,13 +298,5 @@ class DiskLossScenarioTest {
 
     private NodeStatus getStatus(int site) {
         return Objects.requireNonNullElse(script.getMachine(site).getStatus(), NodeStatus.getDefaultInstance());
-    }
-
-    private long countGenerations() {
-        return script.cluster.getMembership().listMaps().stream()
-                .mapToLong(shardMap -> ShardRecords.getSystemShard(shardMap).getGeneration())
-                .filter(generation -> generation != 0)
-                .distinct()
-                .count();
     }
 }

@@ -81,22 +81,23 @@ class HistoryIdScenarioTest {
         script.changeMembership(C, MembershipChange.newBuilder().setForceStart(true));
 
         assertRefusesLostCommit(C, lostCommit);
-        // An incremental backup compares this before it takes an equal log position for an unchanged group.
         assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
                 .extracting(Shard::getGeneration)
                 .doesNotContain(0L);
     }
 
     @Test
-    void positionsOfOneSiteAreConsecutiveAcrossARestartAndAReboot() {
+    void oneSiteGetsANewGenerationOnlyAfterARebootAndKeepsItsPositions() {
         ScriptedCluster oneSite = new ScriptedCluster(Timing.DEFAULT, List.of(1));
         oneSite.cluster.startNodes();
         oneSite.commitWrite(A);
 
         oneSite.getMachine(A).killProcess().run();
         assertThat(oneSite.commitWrite(A)).isEqualTo(2);
+        assertThat(oneSite.countGenerations()).isZero();
         oneSite.getMachine(A).cutPower().run();
         assertThat(oneSite.commitWrite(A)).isEqualTo(3);
+        assertThat(oneSite.countGenerations()).isEqualTo(1);
     }
 
     @Test
@@ -129,6 +130,30 @@ class HistoryIdScenarioTest {
                 .containsOnly(0L);
     }
 
+    @Test
+    void resetTokenOfCurrentReadsDoesNotRevertWhileAReaderLacksTheShardReset() {
+        script.makeReader(GROUP_ID, B);
+        Runnable heal = script.isolateSites(B);
+        script.getMachine(A)
+                .changeMembership(
+                        MembershipChange.newBuilder().setDeclareRollback(true).build(), _ -> {});
+        List<PendingResponse> homeReads = new ArrayList<>();
+        long initialReadCount = script.getCounter(B, "local_reads");
+        while (!hasNewResetToken(homeReads)) {
+            assertThat(homeReads).hasSizeLessThan(1_000);
+            homeReads.add(script.submit(A, script.createRead(GROUP_ID)));
+            script.submit(B, script.createRead(GROUP_ID));
+            script.runFor(ROUND_TRIP_NANOS / 9);
+        }
+
+        Response laterRead = script.submit(B, script.createRead(GROUP_ID)).awaitResponse();
+
+        assertThat(script.getCounter(B, "local_reads")).isGreaterThan(initialReadCount);
+        assertThat(laterRead.getError().getCode()).isEqualTo(ErrorCode.NO_MAJORITY);
+        heal.run();
+        script.auditCluster();
+    }
+
     /** Unless the group is idle, the first power loss leaves the write in a tail. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -147,6 +172,7 @@ class HistoryIdScenarioTest {
 
         assertThat(response.hasError()).isFalse();
         assertThat(response.getPosition()).isEqualTo(position);
+        assertThat(script.countGenerations()).isEqualTo(2);
     }
 
     @Test
@@ -179,7 +205,8 @@ class HistoryIdScenarioTest {
             script.runUntil(() -> isRunning(C));
         }
 
-        // The checker reports a current read that is behind any earlier response.
+        // The checker reports a current read that lacks this write after any response has had it.
+        PendingResponse write = script.execute(A, script.createWrite(GROUP_ID));
         long initialReadCount = script.getCounter(B, "local_reads");
         for (long endNanos = script.getNowNanos() + 2 * LEASE_NANOS; script.getNowNanos() < endNanos; ) {
             script.submit(C, createSnapshotRead());
@@ -187,6 +214,7 @@ class HistoryIdScenarioTest {
             script.runFor(ROUND_TRIP_NANOS / 3);
         }
 
+        script.awaitSuccesses(List.of(write));
         assertThat(script.getCounter(B, "local_reads")).isGreaterThan(initialReadCount);
     }
 
@@ -441,6 +469,11 @@ class HistoryIdScenarioTest {
         return script.createRequest(GROUP_ID)
                 .setRead(Ledger.createRead(Consistency.SNAPSHOT))
                 .build();
+    }
+
+    private static boolean hasNewResetToken(List<PendingResponse> reads) {
+        return reads.stream()
+                .anyMatch(read -> read.isAnswered() && read.awaitResponse().getResetToken() != 0);
     }
 
     private Response readAtLeast(int site, long position) {

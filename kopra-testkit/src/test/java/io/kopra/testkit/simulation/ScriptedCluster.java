@@ -16,6 +16,7 @@ import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.NodeSettings.Capacity;
 import io.kopra.core.model.NodeSettings.ReadPolicy;
 import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.NodeMessage;
@@ -282,6 +283,15 @@ final class ScriptedCluster {
                 ? HistoryIds.NONE
                 : Objects.requireNonNull(
                         historyIds.get(groupId, position), "No response has named position " + position);
+    }
+
+    /** Returns the number of generations that the system shard has had, without the initial 0. */
+    long countGenerations() {
+        return cluster.getMembership().listMaps().stream()
+                .mapToLong(shardMap -> ShardRecords.getSystemShard(shardMap).getGeneration())
+                .filter(generation -> generation != 0)
+                .distinct()
+                .count();
     }
 
     WatchRequest.Builder createWatchAfter(String groupId, long position) {

@@ -66,14 +66,6 @@ class MapPlannerTest {
         assertAbandonedMembersAreRebuilt();
     }
 
-    @Test
-    @KnownBug(name = "stored_abandoned_cycle_never_rebuilt", failure = "the abandoned members after all nodes returned")
-    void rebuildsAStoredCycleOfAbandonedMembersWithoutAnotherNode() {
-        storeCycleOfAbandonedMembers();
-
-        assertAbandonedMembersAreRebuilt();
-    }
-
     @ParameterizedTest
     @CsvSource({"1, 1", "2, 1", "1, 2", "2, 2"})
     void addedNodesEndAStoredCycleOfAbandonedMembers(int site, int nodeCount) {

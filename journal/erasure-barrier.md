@@ -17,6 +17,7 @@ The kind is any copy that a deletion has not reached yet:
 | A former or joining voter's shard, also one that is released and not yet dropped | The command fails. The node finds such a shard among its stored headers, so it needs no list of the reasons for one |
 | A move that starts during the barrier | The command compares the shard records before and after, and repeats the barrier |
 | The WAL | It was already replaced. That now follows the barrier on all nodes, so a catch-up cannot write the value again |
+| A [saved copy](fork-handling.md) of discarded rows | The command fails until an operator has acknowledged it |
 | `set-aside/` | The command fails and names the directory. It may hold the only copy of a commit, so only an operator deletes it |
 
 ## Options

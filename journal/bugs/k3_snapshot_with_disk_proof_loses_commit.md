@@ -75,3 +75,7 @@ It needs a snapshot, and the absence of every peer that saw the lost votes. When
 groups and ends each fork ([k9](k9_diverged_replicas_never_repaired.md)).
 
 **Test of the open case:** `ForkScenarioTest.commitSurvivesASnapshotThatIncludesTheDiskProof`, which is expected to fail.
+
+## Since 0.6.0
+
+The fork is still not prevented. It is now detected when the sides meet, the discarded side is saved and reported, and its positions are refused: see [fork-handling.md](../fork-handling.md).

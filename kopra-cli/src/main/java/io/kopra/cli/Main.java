@@ -1,5 +1,6 @@
 package io.kopra.cli;
 
+import io.kopra.cli.command.ForkCommand;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.kopra.cli.command.BackupCommand;
 import io.kopra.cli.command.BenchCommand;
@@ -59,6 +60,7 @@ public final class Main {
             CallCommand.class,
             GroupCommand.class,
             DeadLetterCommand.class,
+ForkCommand.class,
             StatusCommand.class,
             ConsoleCommand.class,
             MailServerCommand.class,

@@ -110,7 +110,7 @@ final class Eraser {
             store.groups().startErasure();
             waitUntil(store.groups()::isErasureComplete);
         }
-        store.index().compactEntries();
+        store.index().compactUserData();
     }
 
     private interface Condition {

@@ -1,5 +1,8 @@
 package io.kopra.cli.command;
 
+import com.google.common.collect.ImmutableMap;
+import java.util.Locale;
+import io.kopra.api.proto.Mutation;
 import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
 import io.kopra.cli.framework.Text;
@@ -49,5 +52,35 @@ final class DataEncoding {
         if (bytes != null && !isHex && !bytes.isValidUtf8()) {
             json.addProperty(name + "_hex", formatHex(bytes));
         }
+    }
+
+JsonObject describeMutation(Mutation mutation) {
+    JsonObject json = new JsonObject();
+    json.addProperty("kind", getKind(mutation));
+    getFields(mutation).forEach((name, bytes) -> addField(json, name, bytes));
+    return json;
+}
+
+    static String getKind(Mutation mutation) {
+        return mutation.getKindCase().name().toLowerCase(Locale.ROOT);
+    }
+
+    static ImmutableMap<String, ByteString> getFields(Mutation mutation) {
+        return switch (mutation.getKindCase()) {
+            case PUT ->
+                ImmutableMap.of(
+                        "key",
+                        mutation.getPut().getKey(),
+                        "value",
+                        mutation.getPut().getValue());
+            case DELETE -> ImmutableMap.of("key", mutation.getDelete());
+            case DELETE_RANGE ->
+                ImmutableMap.of(
+                        "start",
+                        mutation.getDeleteRange().getStart(),
+                        "end",
+                        mutation.getDeleteRange().getEnd());
+            case KIND_NOT_SET -> ImmutableMap.of();
+        };
     }
 }

@@ -191,8 +191,8 @@ public final class WatchCommand implements KopraCommand {
             return terminal.printLine(Long.toString(change.getPosition()));
         }
         return terminal.printLine(change.getMutationsList().stream()
-                .map(mutation -> change.getPosition() + "\t" + getKind(mutation) + "\t"
-                        + getFields(mutation).values().stream()
+                .map(mutation -> change.getPosition() + "\t" + DataEncoding.getKind(mutation) + "\t"
+                        + DataEncoding.getFields(mutation).values().stream()
                                 .map(encoding::formatBytes)
                                 .collect(Collectors.joining("\t")))
                 .collect(Collectors.joining("\n")));
@@ -201,37 +201,11 @@ public final class WatchCommand implements KopraCommand {
     private JsonObject convertToJson(Change change) {
         JsonArray mutations = new JsonArray();
         for (Mutation mutation : change.getMutationsList()) {
-            JsonObject mutationJson = new JsonObject();
-            mutationJson.addProperty("kind", getKind(mutation));
-            getFields(mutation).forEach((name, bytes) -> encoding.addField(mutationJson, name, bytes));
-            mutations.add(mutationJson);
+mutations.add(encoding.describeMutation(mutation));
         }
         JsonObject json = new JsonObject();
         HistoryIdOption.addPosition(json, change.getPosition(), change.getHistoryId());
         json.add("mutations", mutations);
         return json;
-    }
-
-    private static String getKind(Mutation mutation) {
-        return mutation.getKindCase().name().toLowerCase(Locale.ROOT);
-    }
-
-    private static ImmutableMap<String, ByteString> getFields(Mutation mutation) {
-        return switch (mutation.getKindCase()) {
-            case PUT ->
-                ImmutableMap.of(
-                        "key",
-                        mutation.getPut().getKey(),
-                        "value",
-                        mutation.getPut().getValue());
-            case DELETE -> ImmutableMap.of("key", mutation.getDelete());
-            case DELETE_RANGE ->
-                ImmutableMap.of(
-                        "start",
-                        mutation.getDeleteRange().getStart(),
-                        "end",
-                        mutation.getDeleteRange().getEnd());
-            case KIND_NOT_SET -> ImmutableMap.of();
-        };
     }
 }

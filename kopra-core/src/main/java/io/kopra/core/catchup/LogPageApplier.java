@@ -136,7 +136,10 @@ public final class LogPageApplier {
         }
         for (PendingLog pending : page.logs) {
             replicas.withReplica(pending.log.getGroupId(), replica -> {
-                if (isInEpoch(replica, page.slice)) {
+                if (replica.conflictsWithEntries(pending.log.getFirstPosition(), pending.log.getEntriesList())) {
+    pending.lowestAppliedPosition = 0;
+    replicaLog.reportForkSuspicion(replica);
+} else if (isInEpoch(replica, page.slice)) {
                     learnEntries(replica, pending.log);
                 }
                 replica.addPin();

@@ -70,7 +70,12 @@ public final class Peer {
         return isResponsive;
     }
 
-    /** Returns whether no frame has arrived from the peer for the suspicion time. */
+    /** Like {@link #isResponsive}, and false while a new peer is only assumed to be. */
+public boolean isKnownResponsive() {
+return isResponsive && hasSentHeartbeat;
+}
+
+/** Returns whether no frame has arrived from the peer for the suspicion time. */
     public boolean isDisconnected() {
         return isDisconnected;
     }

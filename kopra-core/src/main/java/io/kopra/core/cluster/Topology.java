@@ -1,5 +1,6 @@
 package io.kopra.core.cluster;
 
+import io.kopra.core.model.ShardRecords;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Member;
@@ -217,7 +218,16 @@ public final class Topology {
         return voters != null && voters.isVoting(site) && isDiskVerified && shard != stoppedShard ? voters : null;
     }
 
-    /** Returns the distinct voter sets that include this node. */
+    /** Returns this node's shards in which a member joins in the place of a voter whose data is lost. */
+public List<Integer> listRebuildingShards() {
+    return IntStream.range(0, voterSets.length)
+            .filter(shard -> voterSets[shard] != null && shardMap.getShards(shard).getJoinsList().stream()
+                    .anyMatch(join -> join.getFormerMemberId() == ShardRecords.NO_MEMBER && !join.getIsVacant()))
+            .boxed()
+            .toList();
+}
+
+/** Returns the distinct voter sets that include this node. */
     public List<VoterSet> listVoterSets() {
         return Arrays.stream(voterSets).filter(Objects::nonNull).distinct().toList();
     }

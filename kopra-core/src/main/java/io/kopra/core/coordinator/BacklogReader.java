@@ -145,7 +145,7 @@ public final class BacklogReader {
         loadingCount++;
         replicas.withReplica(groupId, replica -> {
             loadingCount--;
-            replicaLog.logMarkIfBehind(replica, waiting.change().getMark());
+            replicaLog.logListedAccept(replica, waiting.change().getMark());
             finishChange(source, waiting.page());
             onProcessed.accept(replica);
         });

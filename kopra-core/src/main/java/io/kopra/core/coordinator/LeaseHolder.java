@@ -304,7 +304,7 @@ public final class LeaseHolder {
             if (topology.findVoters(topology.computeShard(change.getGroupId())) != null) {
                 grantor.unprocessedCount++;
                 replicas.withReplica(change.getGroupId(), replica -> {
-                    replicaLog.logMarkIfBehind(replica, change.getMark());
+                    replicaLog.logListedAccept(replica, change.getMark());
                     if (reply.getHasMore()) {
                         replicas.indexOverdueWork(replica);
                     }

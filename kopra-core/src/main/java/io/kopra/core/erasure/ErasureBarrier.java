@@ -1,5 +1,6 @@
 package io.kopra.core.erasure;
 
+import io.kopra.core.fork.SavedCopies;
 import com.google.protobuf.ByteString;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
@@ -46,6 +47,7 @@ public final class ErasureBarrier {
     private final GroupMessenger groupMessenger;
     private final ReplicaCache replicas;
     private final Retention retention;
+private final SavedCopies savedCopies;
     private final ActiveGroups<PendingGroup> pendingGroups = new ActiveGroups<>();
 
     /** The callers that wait for the next pass, since the running one may have visited a group before their deletions. */
@@ -62,12 +64,13 @@ public final class ErasureBarrier {
     private @Nullable String failure;
 
     public ErasureBarrier(
-            NodeRuntime runtime, GroupMessenger groupMessenger, ReplicaCache replicas, Retention retention) {
+            NodeRuntime runtime, GroupMessenger groupMessenger, ReplicaCache replicas, Retention retention, SavedCopies savedCopies) {
         this.runtime = runtime;
         this.topology = groupMessenger.localVoter().topology();
         this.groupMessenger = groupMessenger;
         this.replicas = replicas;
         this.retention = retention;
+this.savedCopies = savedCopies;
     }
 
     /** Passes null, or the reason for a failure, to {@code onFinished} after a pass that starts after this call. */
@@ -115,7 +118,8 @@ public final class ErasureBarrier {
 
     private void finishPass() {
         pendingGroups.visitStates((replica, _) -> pendingGroups.removeState(replica));
-        passCallers.forEach(caller -> caller.accept(failure));
+        String reason = failure == null ? savedCopies.describeErasureBlocker() : failure;
+passCallers.forEach(caller -> caller.accept(reason));
         passCallers = List.of();
     }
 

@@ -70,6 +70,7 @@ final class Inspector {
                 .setIsRestoring(topology.getShardMap().getBackup().getIsRestoring())
                 .addAllHottestGroups(roles.router.getLoadSampler().listHottestGroups());
         roles.deadLetters.fillStatus(status);
+        roles.savedCopies.fillStatus(status);
         if (topology.getGenerationGate().isGenerationRequired()) {
             status.setWaitingReason(
                     "It waits for a new shard generation, which needs a majority of the system shard. After"

@@ -1,5 +1,7 @@
 package io.kopra.core.node;
 
+import io.kopra.api.proto.AcknowledgeForksRequest;
+import io.kopra.core.fork.SavedCopies;
 import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
 import io.kopra.api.RequestValidator;
@@ -285,7 +287,19 @@ public final class Node implements CallHandler {
         getRunningNode().getRoles().erasureBarrier.requestPass(onFinished);
     }
 
-    /** Returns the status, without the CPU time. */
+    /** Throws {@link KopraException} if the node is not running. */
+public SavedCopies getSavedCopies() {
+    return getRunningNode().getRoles().savedCopies;
+}
+
+/** Throws {@link KopraException} if the node is not running. */
+public void acknowledgeForks(AcknowledgeForksRequest request, Runnable onDurable) {
+    getSavedCopies().deleteCopies(request.getCopyIdsList());
+    getRunningNode().getRoles().scrubber.acknowledgeDivergences(request.getGroupId());
+    batches.runAfterSync(onDurable);
+}
+
+/** Returns the status, without the CPU time. */
     public NodeStatus getStatus() {
         NodeStatus.Builder status = NodeStatus.newBuilder()
                 .setNodeName(runtime.settings().nodeName())

@@ -1,5 +1,10 @@
 package io.kopra.core.node;
 
+import io.kopra.core.scrub.ChecksumResponder;
+import io.kopra.core.fork.ForkResolver;
+import io.kopra.core.fork.OverwrittenEntries;
+import io.kopra.core.fork.ReplicaSaver;
+import io.kopra.core.fork.SavedCopies;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.Response;
@@ -107,6 +112,9 @@ final class Roles {
     final BackgroundRepair backgroundRepair;
     final Scrubber scrubber;
     private final ValueIndexer valueIndexer;
+final SavedCopies savedCopies;
+private final ForkResolver forkResolver;
+private final OverwrittenEntries overwrittenEntries;
     final ErasureBarrier erasureBarrier;
     private final ErasureResponder erasureResponder;
     final BulkPacer bulkPacer;
@@ -255,7 +263,9 @@ final class Roles {
         recovered.dirtyReplicas().stream().filter(Replica::mayHaveUnneededRows).forEach(replicas::markChanged);
 
         valueIndexer = new ValueIndexer(runtime, localVoter, replicas, this::submitCall);
-        scrubber = new Scrubber(
+        savedCopies = new SavedCopies(runtime, localVoter, batches, replicas);
+ReplicaSaver saver = new ReplicaSaver(runtime, localVoter, batches, replicas, savedCopies);
+scrubber = new Scrubber(
                 runtime,
                 topology,
                 localVoter,
@@ -264,10 +274,11 @@ final class Roles {
                 groupMessenger,
                 batches,
                 replicas,
-                replicaLog,
-                learner,
-                new UploadCollector(runtime, localVoter, replicas, valueIndexer, this::submitCall));
-        erasureBarrier = new ErasureBarrier(runtime, groupMessenger, replicas, retention);
+                new ChecksumResponder(runtime, groupMessenger, replicas, replicaLog, learner, saver),
+new UploadCollector(runtime, localVoter, replicas, valueIndexer, this::submitCall));
+forkResolver = new ForkResolver(runtime, groupMessenger, replicaLog, learner, saver, scrubber::recordFork);
+overwrittenEntries = new OverwrittenEntries(runtime, localVoter, replicaLog, saver, savedCopies);
+        erasureBarrier = new ErasureBarrier(runtime, groupMessenger, replicas, retention, savedCopies);
         erasureResponder = new ErasureResponder(runtime, groupMessenger, batches, learner, retention);
         beforeImageCollector = new BeforeImageCollector(runtime, localVoter, replicas, this::submitCall);
         legacyErasureMigration = new LegacyErasureMigration(
@@ -344,7 +355,10 @@ final class Roles {
 
     /** Handles a message from the voter of {@code site}, who is in the same epoch as {@code voters}. */
     void handleGroupMessage(Replica replica, VoterSet voters, int site, ReplicaMessage message) {
-        switch (message) {
+        if (!forkResolver.admitMessage(replica, site, message)) {
+return;
+}
+switch (message) {
             case Accept accept -> acceptor.handleAccept(replica, accept);
             case Accepted accepted -> {
                 if (accepted.hasServedRead()) {
@@ -413,7 +427,7 @@ final class Roles {
             case ERASURE_QUERY -> erasureResponder.handleQuery(replica, voters, site, message.getErasureQuery());
             case ERASURE_REPLY -> erasureBarrier.handleReply(replica, site, message.getErasureReply());
             case SCRUB -> scrubber.handleMessage(replica, site, message.getScrub());
-            case KIND_NOT_SET -> {}
+case FORK, KIND_NOT_SET -> {}
         }
     }
 
@@ -496,7 +510,10 @@ final class Roles {
         overdueCheck.runDueChecks();
         liveLatency.sampleWrites(localVoter.topology(), runtime.events(), runtime.getNowNanos());
         backgroundRepair.resumeWork();
-        scrubber.runTick();
+        forkResolver.runTick();
+overwrittenEntries.runTick();
+savedCopies.runTick();
+scrubber.runTick();
         erasureBarrier.runTick();
         erasureResponder.runTick();
         beforeImageCollector.runTick();

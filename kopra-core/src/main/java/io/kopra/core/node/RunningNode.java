@@ -1,5 +1,6 @@
 package io.kopra.core.node;
 
+import java.util.stream.IntStream;
 import com.google.common.collect.Lists;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Response;
@@ -365,12 +366,14 @@ final class RunningNode implements Membership.Host {
         submitBatchIfFull();
     }
 
-    /** Ballots, lease replies and probes name an incarnation, which is unique only among the runs on this disk. */
+    /**
+     * Ballots, lease replies and probes name an incarnation, which is unique only among the runs on this disk. A sender that has
+     * seen more of an earlier run than the disk holds relies on lost votes, and is about to report that.
+     */
     private boolean isForOwnRun(Frame frame) {
         long receiverRunId = frame.getReceiverRunId();
-        return receiverRunId == runId
-                || receiverRunId == 0
-                || nodeRecord.getRunsList().stream().anyMatch(run -> run.getRunId() == receiverRunId);
+        return receiverRunId == runId || receiverRunId == 0 || IntStream.range(1, nodeRecord.getRunsCount())
+.anyMatch(index -> nodeRecord.getRuns(index - 1).getRunId() == receiverRunId && frame.getReceiverSyncedSequence() <= nodeRecord.getRuns(index).getPreviousSequence());
     }
 
     private void receiveHandshake(Frame frame, Handshake handshake) {

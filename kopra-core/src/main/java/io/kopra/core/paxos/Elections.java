@@ -221,7 +221,11 @@ public final class Elections {
         List<Entry> adoptedTail = highest == null
                 ? replica.copyEntriesFrom(replica.getCommitPosition() + 1)
                 : extractTail(replica, highest);
-        runtime.events().countEvents(EventCounts.Event.ADOPTED_ENTRIES, adoptedTail.size());
+        if (replica.conflictsWithEntries(replica.getCommitPosition() + 1, adoptedTail)) {
+    // Only after a fork is such a tail the highest. Its effects were computed from other rows.
+    adoptedTail = List.of();
+}
+runtime.events().countEvents(EventCounts.Event.ADOPTED_ENTRIES, adoptedTail.size());
         replicator.startLeading(replica, voters, adoptedTail, election.expectsWrite);
         finishElection(replica);
     }

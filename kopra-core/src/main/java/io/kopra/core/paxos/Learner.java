@@ -1,5 +1,6 @@
 package io.kopra.core.paxos;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
 import io.kopra.core.cluster.ReplyQueue;
@@ -201,7 +202,7 @@ public final class Learner {
         ByteString groupKey = replica.getGroupKey();
         StoredEntries storedEntries = replica.getStoredEntries();
         long firstPosition = learn.getFirstPosition();
-        long lastPosition = Math.min(lastStoredPosition, firstPosition + MAX_REPLY_ENTRIES - 1);
+        long lastPosition = Longs.min(lastStoredPosition, replica.getFirstHeapPosition() - 1, firstPosition + MAX_REPLY_ENTRIES - 1);
         int maxBytes = getTargetBytes(fetch);
         replica.addPin();
         runtime.queryStore(

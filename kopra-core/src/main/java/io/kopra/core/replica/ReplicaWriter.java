@@ -109,7 +109,12 @@ final class ReplicaWriter {
         batches.addWrite(new StoreWrite.Put(Table.HEADERS, replica.getGroupKey(), cacheHeader(replica)));
         if (replica.heapEntries != null) {
             long storedCommitPosition = replica.commitPosition;
-            batches.runAfterWrite(() -> replica.dropHeapEntries(storedCommitPosition));
+            int resetCount = replica.resetCount;
+batches.runAfterWrite(() -> {
+if (replica.resetCount == resetCount) {
+replica.dropHeapEntries(storedCommitPosition);
+}
+});
         }
     }
 

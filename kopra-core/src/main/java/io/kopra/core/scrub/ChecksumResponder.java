@@ -1,5 +1,8 @@
 package io.kopra.core.scrub;
 
+import io.kopra.core.fork.ReplicaSaver;
+import io.kopra.core.replica.RowScan;
+import io.kopra.api.proto.SavedCopy;
 import io.kopra.api.proto.Row;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
@@ -17,7 +20,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /** A voter's side of a comparison: it computes the checksum of its rows when they are at the queried position. */
-final class ChecksumResponder {
+public final class ChecksumResponder {
     private static final int MAX_WAIT_LEASES = 2;
     private static final int MAX_REMEMBERED_ANSWERS = 1024;
 
@@ -30,22 +33,24 @@ final class ChecksumResponder {
     private final ReplicaCache replicas;
     private final ReplicaLog replicaLog;
     private final Learner learner;
+private final ReplicaSaver saver;
     private final ActiveGroups<Query> waitingQueries = new ActiveGroups<>();
 
     /** A rejection counts once, and only for a checksum from this process, so a late one cannot discard repaired rows. */
     private final LinkedHashSet<Answer> answers = new LinkedHashSet<>();
 
-    ChecksumResponder(
+    public ChecksumResponder(
             NodeRuntime runtime,
             GroupMessenger groupMessenger,
             ReplicaCache replicas,
             ReplicaLog replicaLog,
-            Learner learner) {
+            Learner learner, ReplicaSaver saver) {
         this.runtime = runtime;
         this.groupMessenger = groupMessenger;
         this.replicas = replicas;
         this.replicaLog = replicaLog;
         this.learner = learner;
+this.saver = saver;
         replicaLog.addCommitListener((replica, _) -> {
             Query query = waitingQueries.findState(replica);
             if (query != null && replica.getCommitPosition() >= query.position()) {
@@ -135,18 +140,28 @@ final class ChecksumResponder {
                 replica.createMessage().setScrub(reply).build());
     }
 
-    /** Discards the rows. The background repair then copies them, if this is a row site of the kept placement. */
-    void handleRejection(Replica replica, ScrubMessage rejection) {
-        if (!answers.remove(new Answer(replica.getGroupId(), rejection.getPosition())) || !replica.hasRows()) {
-            return;
-        }
-        if (isLogEndCommittedAt(replica, rejection.getPosition())) {
-            replaceState(replica, rejection, false);
-        } else if ((Placements.getRowSites(replica.getLatestPlacement()) & rejection.getKeptSites()) != 0) {
-            // Otherwise a later entry demotes every kept site, and these rows may become the last copy.
-            replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
-        }
+/** Saves the rows, and then discards them. The background repair copies them, if this is a row site of the kept placement. */
+void handleRejection(Replica replica, ScrubMessage rejection) {
+    if (answers.remove(new Answer(replica.getGroupId(), rejection.getPosition())) && replica.hasRows()) {
+        // After a refusal, the asker's next comparison repeats the rejection.
+        var _ = saver.tryStartSave(replica, SavedCopy.Cause.DIFFERENT_ROWS, () -> tryDiscardRows(replica, rejection));
     }
+}
+
+private boolean tryDiscardRows(Replica replica, ScrubMessage rejection) {
+    if (!replica.hasRows()) {
+        return true;
+    }
+    // A checksum that was computed during the save is of the discarded rows.
+    answers.removeIf(answer -> answer.groupId().equals(replica.getGroupId()));
+    if (isLogEndCommittedAt(replica, rejection.getPosition())) {
+        replaceState(replica, rejection, false);
+    } else if ((Placements.getRowSites(replica.getLatestPlacement()) & rejection.getKeptSites()) != 0) {
+        // Otherwise a later entry demotes every kept site, and these rows may become the last copy.
+        replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+    }
+    return !replica.hasRows();
+}
 
     /** Takes the kept placement. A replica that copies rows is left alone, since it gets the state with them. */
     void handleCorrection(Replica replica, ScrubMessage correction) {

@@ -1,5 +1,6 @@
 package io.kopra.core.scrub;
 
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Divergence;
 import io.kopra.core.environment.StoreSnapshot;
@@ -61,12 +62,14 @@ final class ScrubRecords {
     /** A repaired one stays on record, because the discarded rows may have held acknowledged commits. */
     void removeUnrepairedDivergence(String groupId) {
         if (hasUnrepairedDivergence(groupId)) {
-            List<Divergence> kept = record.getDivergencesList().stream()
-                    .filter(divergence -> !isUnrepaired(divergence, groupId))
-                    .toList();
-            saveRecord(record.toBuilder().clearDivergences().addAllDivergences(kept));
-        }
-    }
+removeDivergences(divergence -> isUnrepaired(divergence, groupId));
+}
+}
+
+void removeDivergences(Predicate<Divergence> filter) {
+    List<Divergence> kept = record.getDivergencesList().stream().filter(filter.negate()).toList();
+    saveRecord(record.toBuilder().clearDivergences().addAllDivergences(kept));
+}
 
     private static boolean isUnrepaired(Divergence divergence, String groupId) {
         return divergence.getRepairedSitesCount() == 0

@@ -119,8 +119,7 @@ public final class Scrubber {
             GroupMessenger groupMessenger,
             BatchWriter batches,
             ReplicaCache replicas,
-            ReplicaLog replicaLog,
-            Learner learner,
+            ChecksumResponder responder,
             UploadCollector uploadCollector) {
         this.runtime = runtime;
         this.topology = topology;
@@ -139,7 +138,7 @@ public final class Scrubber {
                 .map(Divergence::getGroupId)
                 .filter(records::hasUnrepairedDivergence)
                 .forEach(rechecks::addGroup);
-        responder = new ChecksumResponder(runtime, groupMessenger, replicas, replicaLog, learner);
+        this.responder = responder;
     }
 
     /** Returns the latest differences that this node has found, oldest first. */
@@ -152,7 +151,23 @@ public final class Scrubber {
         return skippedGroups.listReportedGroupIds();
     }
 
-    public void handleFindingTransfer(int senderId, FindingTransfer transfer) {
+    /** Records that this node rejects the history of {@code rejectedSite}, and compares the group until all replicas are equal. */
+public void recordFork(Replica replica, int rejectedSite) {
+    runtime.countEvent(EventCounts.Event.DIVERGED_GROUPS);
+    Divergence unrepaired = Divergence.newBuilder().setGroupId(replica.getGroupId()).setPosition(replica.getCommitPosition()).build();
+    records.addDivergence(unrepaired.toBuilder().addRepairedSites(topology.getSiteName(rejectedSite)).build());
+    records.addDivergence(unrepaired);
+    rechecks.addGroup(replica.getGroupId());
+    // The rejected site has dropped any query.
+    comparisons.removeState(replica);
+}
+
+/** Removes the repaired divergences of {@code groupId}, or of all groups if it is empty. */
+public void acknowledgeDivergences(String groupId) {
+    records.removeDivergences(divergence -> divergence.getRepairedSitesCount() > 0 && (groupId.isEmpty() || divergence.getGroupId().equals(groupId)));
+}
+
+public void handleFindingTransfer(int senderId, FindingTransfer transfer) {
         transfers.handleTransfer(senderId, transfer);
     }
 
@@ -209,7 +224,7 @@ public final class Scrubber {
         }
         inspectedMapVersion = topology.getShardMap().getVersion();
         long wallMillis = runtime.environment().clock().getWallMillis();
-        if (hasRebuildingShard()) {
+        if (!topology.listRebuildingShards().isEmpty()) {
             if (isPassRequested || !records.getRecord().hasRebuildStartMillis()) {
                 isPassRequested = false;
                 records.saveRecord(records.getRecord().toBuilder().setRebuildStartMillis(wallMillis));
@@ -224,14 +239,6 @@ public final class Scrubber {
                         }
                     });
         }
-    }
-
-    private boolean hasRebuildingShard() {
-        return IntStream.range(0, topology.getShardMap().getShardsCount())
-                .filter(shard -> topology.findVoters(shard) != null)
-                .mapToObj(topology.getShardMap()::getShards)
-                .flatMap(shard -> shard.getJoinsList().stream())
-                .anyMatch(join -> join.getFormerMemberId() == ShardRecords.NO_MEMBER && !join.getIsVacant());
     }
 
     private boolean hasCapacity() {

@@ -1,5 +1,8 @@
 package io.kopra.core.write;
 
+import io.kopra.core.cluster.Peer;
+import io.kopra.core.model.HistoryPoints;
+import io.kopra.core.model.SiteSets;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.CommitRequest;
@@ -414,7 +417,9 @@ public final class WritePipeline {
                 replica.getStateAt(replica.getLastPosition()),
                 replica.getLastPosition(),
                 topology.getShardMap().getBackup());
-        long generation = ShardRecords.getGeneration(topology.getShardMap().getShards(replica.getShard()));
+        int presentSites = localVoter.getVoters(replica).selectMemberSites(Peer::isKnownResponsive);
+state = HistoryPoints.recordOutages(state, replica.getLastPosition() + 1, (SiteSets.of(topology.getSiteCount()) - 1) & ~presentSites);
+long generation = ShardRecords.getGeneration(topology.getShardMap().getShards(replica.getShard()));
         return state.getPlacement().equals(placement) && state.getShardGeneration() == generation
                 ? state
                 : state.toBuilder()

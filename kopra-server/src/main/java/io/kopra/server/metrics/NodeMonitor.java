@@ -66,7 +66,10 @@ public final class NodeMonitor {
                                 .strip());
             }
         }
-        newStatus.getUnscrubbedGroupIdsList().stream()
+        if (newStatus.getSavedCopyCount() > status.getSavedCopyCount()) {
+LOGGER.severe("The node has discarded data that may be acknowledged commits; see `kopra fork list`: savedCopyCount=" + newStatus.getSavedCopyCount());
+}
+newStatus.getUnscrubbedGroupIdsList().stream()
                 .filter(groupId -> !status.getUnscrubbedGroupIdsList().contains(groupId))
                 .forEach(groupId -> LOGGER.warning(
                         "The scrubber has skipped a group, because a live full replica sent no checksum: groupId="

@@ -1,5 +1,11 @@
 package io.kopra.server.rpc;
 
+import io.kopra.api.proto.AcknowledgeForksRequest;
+import io.kopra.api.proto.AcknowledgeForksResponse;
+import io.kopra.api.proto.ListSavedCopiesRequest;
+import io.kopra.api.proto.ListSavedCopiesResponse;
+import io.kopra.api.proto.ReadSavedCopyRequest;
+import io.kopra.api.proto.ReadSavedCopyResponse;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -125,6 +131,22 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
     }
 
     @Override
+public void listSavedCopies(ListSavedCopiesRequest request, StreamObserver<ListSavedCopiesResponse> responses) {
+    runOnLoop(Priority.CLIENT, responses, onResult -> onResult.accept(ListSavedCopiesResponse.newBuilder()
+            .addAllCopies(node.getSavedCopies().listCopies(request.getAfterCopyId())).build()));
+}
+
+@Override
+public void readSavedCopy(ReadSavedCopyRequest request, StreamObserver<ReadSavedCopyResponse> responses) {
+    runOnLoop(Priority.CLIENT, responses, onResult -> node.getSavedCopies().readPage(request, onResult));
+}
+
+@Override
+public void acknowledgeForks(AcknowledgeForksRequest request, StreamObserver<AcknowledgeForksResponse> responses) {
+    runOnLoop(Priority.CONTROL, responses, onResult -> node.acknowledgeForks(request, () -> onResult.accept(AcknowledgeForksResponse.getDefaultInstance())));
+}
+
+@Override
     public void prepareErasure(PrepareErasureRequest request, StreamObserver<PrepareErasureResponse> responses) {
         runOnLoop(
                 Priority.CONTROL,
@@ -151,7 +173,12 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
                         "The node is still removing transaction results and partial copies that release 0.2.0 may have kept"
                                 + " for deleted groups; repeat the command later");
             }
-            CompletableFuture<?> _ = eraser.get().whenComplete((_, failure) -> {
+            // A peer's barrier may have made this node save a copy after its own barrier had ended.
+String blocker = node.getSavedCopies().describeErasureBlocker();
+if (blocker != null) {
+    throw new KopraException(ErrorCode.UNAVAILABLE, blocker);
+}
+CompletableFuture<?> _ = eraser.get().whenComplete((_, failure) -> {
                 if (failure == null) {
                     onResult.accept(EraseDeletedDataResponse.getDefaultInstance());
                 } else {

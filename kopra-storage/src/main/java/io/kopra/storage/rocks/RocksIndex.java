@@ -157,12 +157,14 @@ public final class RocksIndex implements IndexStore {
     }
 
     /** Rewrites the log entries without the deleted ones. No other table of the index holds the content of rows. */
-    public void compactEntries() throws IOException {
+    public void compactUserData() throws IOException {
         try (CompactRangeOptions compaction = new CompactRangeOptions()
                 .setExclusiveManualCompaction(false)
                 .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
             errorProbe.checkWritable();
-            database.compactRange(getTable(IndexTable.ENTRIES).getColumnFamily(), null, null, compaction);
+            for (IndexTable table : List.of(IndexTable.ENTRIES, IndexTable.METADATA)) {
+database.compactRange(getTable(table).getColumnFamily(), null, null, compaction);
+}
         } catch (RocksDBException e) {
             throw RocksFailures.translateFailure(e);
         }

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.api.proto.SavedCopy;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -381,6 +382,7 @@ class MembershipScenarioTest {
                 .extracting(Divergence::getRepairedSitesList)
                 .isEqualTo(List.of(ClusterSettings.Topology.formatSiteName(site)));
         assertThat(script.getCounter(site, "installed_snapshots")).isEqualTo(1);
+assertThat(script.getMachine(site).getStatus().getSavedCopiesList()).singleElement().extracting(SavedCopy::getCause, SavedCopy::getHasAllRows).containsExactly(SavedCopy.Cause.DIFFERENT_ROWS, true);
         script.auditCluster();
     }
 

@@ -80,18 +80,18 @@ class PlacementForkScenarioTest {
 
     /** An entry of the rejected side demotes the kept sites, so a rejection that arrives after it must discard nothing. */
     @ParameterizedTest
-    @CsvSource({"3, ac, bc, 0", "5, acd, bce, 0"})
+    @CsvSource({"3, ac, bc, 0", "3, ac, bc, 1", "5, acd, bce, 0", "5, acd, bce, 1", "5, abe, bad, 1"})
     void writeDuringTheRepairLeavesOneHistory(int siteCount, String firstSites, String secondSites, int writingSite) {
         ScriptedCluster script = startCluster(Timing.DEFAULT, siteCount);
         forkGroup(script, firstSites, secondSites, 1, 1).run();
         script.addRule(transmission -> {
-            if (transmission.containsGroupMessage(GroupMessage.KindCase.SCRUB)) {
+            if (transmission.containsGroupMessage(GroupMessage.KindCase.SCRUB) || transmission.containsGroupMessage(GroupMessage.KindCase.FORK)) {
                 transmission.delayFrame(LEASE_NANOS / 2);
             }
         });
         script.runUntil(() -> script.sentMessages.stream()
                 .anyMatch(sent -> sent.body().groupId().equals(GROUP_ID)
-                        && sent.message().getScrub().hasChecksum()));
+                        && sent.message().hasFork()));
 
         script.commitWrite(writingSite);
         script.runFor(40 * LEASE_NANOS);
@@ -100,25 +100,13 @@ class PlacementForkScenarioTest {
         assertThat(script.readCount(GROUP_ID, A)).isPositive();
     }
 
-    /** A replica applies the entry of B's side to the rows of A's side, and serves that mixture. */
-    @Test
-    @KnownBug(name = "k3_snapshot_with_disk_proof_loses_commit", failure = "differs from the rows")
-    void writeOfTheLaterSideDuringTheRepairLeavesOneHistory() {
-        assertThatCode(() -> {
-                    writeDuringTheRepairLeavesOneHistory(3, "ac", "bc", B);
-                    writeDuringTheRepairLeavesOneHistory(5, "acd", "bce", B);
-                    writeDuringTheRepairLeavesOneHistory(5, "abe", "bad", B);
-                })
-                .doesNotThrowAnyException();
-    }
-
     /** With five sites, the asker's rejection of its own rows, which takes no link, cannot end the fork. */
     @Test
     void findingIsUnrepairedWhileRejectionsAreLost() {
         ScriptedCluster script = startCluster(Timing.DEFAULT, 5);
         Runnable heal = forkGroup(script, "acd", "bce", 1, 1);
         Runnable deliverRejections =
-                script.dropMessages(sent -> sent.message().getScrub().hasRejection());
+                script.dropMessages(PlacementForkScenarioTest::isRejection);
 
         heal.run();
         script.runFor(5 * LEASE_NANOS);
@@ -138,7 +126,7 @@ class PlacementForkScenarioTest {
         ScriptedCluster script = startCluster(Timing.DEFAULT, 3);
         Runnable heal = forkGroup(script, "ac", "bc", 1, 1);
         Runnable deliverRejections =
-                script.dropMessages(sent -> sent.message().getScrub().hasRejection());
+                script.dropMessages(PlacementForkScenarioTest::isRejection);
 
         heal.run();
         script.runFor(5 * LEASE_NANOS);
@@ -161,13 +149,13 @@ class PlacementForkScenarioTest {
         ScriptedCluster script = startCluster(Timing.DEFAULT, 5);
         Runnable heal = forkGroup(script, "acd", "bce", 1, 1);
         Runnable deliverRejections =
-                script.dropMessages(sent -> sent.message().getScrub().hasRejection());
+                script.dropMessages(PlacementForkScenarioTest::isRejection);
         heal.run();
         script.runFor(5 * LEASE_NANOS);
         script.awaitSettledMembers();
         script.runFor(10 * LEASE_NANOS);
         deliverRejections.run();
-        script.runUntil(() -> script.sentMessages.getLast().message().getScrub().hasRejection());
+        script.runUntil(() -> isRejection(script.sentMessages.getLast()));
         Runnable deliverQueries =
                 script.dropMessages(sent -> sent.message().getScrub().hasQuery());
         script.runFor(5 * LEASE_NANOS);
@@ -207,7 +195,7 @@ class PlacementForkScenarioTest {
                 ScriptedCluster.createTiming(Timing.DEFAULT.replacementDelay(), Duration.ofNanos(5 * LEASE_NANOS)), 5);
         Runnable heal = forkGroup(script, "acd", "bce", 1, 1);
         Runnable deliverRejections =
-                script.dropMessages(sent -> sent.message().getScrub().hasRejection());
+                script.dropMessages(PlacementForkScenarioTest::isRejection);
         heal.run();
         script.runFor(5 * LEASE_NANOS);
         script.awaitSettledMembers();
@@ -240,7 +228,7 @@ class PlacementForkScenarioTest {
         ScriptedCluster script = startCluster(Timing.DEFAULT, 5);
         Runnable heal = forkGroup(script, "acd", "bce", 1, 1);
         Runnable deliverRejections =
-                script.dropMessages(sent -> sent.message().getScrub().hasRejection());
+                script.dropMessages(PlacementForkScenarioTest::isRejection);
         heal.run();
         script.runFor(5 * LEASE_NANOS);
         script.awaitSettledMembers();
@@ -343,7 +331,7 @@ class PlacementForkScenarioTest {
 
         assertThat(script.getCounter(A, "scrubbed_groups")).isPositive();
         assertThat(script.sentMessages)
-                .noneMatch(sent -> sent.message().getScrub().hasRejection());
+                .noneMatch(PlacementForkScenarioTest::isRejection);
         assertThat(listDivergences(script)).isEmpty();
         script.auditCluster();
     }
@@ -358,7 +346,11 @@ class PlacementForkScenarioTest {
                 .collect(Collectors.joining("", status.getSiteName(), ""));
     }
 
-    private static boolean hasUnrepairedFinding(ScriptedCluster script, int machineIndex) {
+    private static boolean isRejection(ScriptedCluster.SentMessage sent) {
+return sent.message().getScrub().hasRejection() || sent.message().getFork().hasRejection();
+}
+
+private static boolean hasUnrepairedFinding(ScriptedCluster script, int machineIndex) {
         return getStatus(script, machineIndex).getDivergencesList().stream()
                 .anyMatch(divergence -> divergence.getRepairedSitesCount() == 0);
     }

@@ -1,5 +1,7 @@
 package io.kopra.core.membership.copy;
 
+import io.kopra.core.proto.HistoryPoint;
+import io.kopra.core.model.HistoryPoints;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.Member;
@@ -70,7 +72,25 @@ final class CopyPage {
             return Objects.requireNonNull(replica);
         }
 
-        long getStablePosition() {
+        /**
+ * Keeps only the promises of the sources whose history conflicts with this replica's, or with that of a source of higher
+ * priority. The copy is then of one side of a fork, which the voters end among themselves.
+ */
+void ignoreOtherHistories() {
+    HistoryPoint ownPoint = getReplica().createHistoryPoint();
+    List<HistoryPoint> points = Arrays.stream(headers).map(HistoryPoints::createPoint).toList();
+    HistoryPoint keptPoint = points.stream()
+            .filter(point -> point.getPosition() > 0 && !HistoryPoints.areInConflict(point, ownPoint))
+            .max(HistoryPoints.PRIORITY_ORDER)
+            .orElse(ownPoint);
+    for (int index = 0; index < headers.length; index++) {
+        if (HistoryPoints.areInConflict(points.get(index), ownPoint) || HistoryPoints.areInConflict(points.get(index), keptPoint)) {
+            headers[index] = GroupHeader.newBuilder().setPromisedBallot(ReplicaCodec.getPromisedBallot(headers[index])).build();
+        }
+    }
+}
+
+long getStablePosition() {
             long position = getReplica().getStablePosition();
             for (GroupHeader header : headers) {
                 position = Math.max(position, header.getStablePosition());
@@ -231,6 +251,9 @@ final class CopyPage {
             if (!isReleased) {
                 replica.addPin();
                 group.replica = replica;
+if (replica.checksForks()) {
+group.ignoreOtherHistories();
+}
             }
             finishLoad.run();
         }));

@@ -200,6 +200,9 @@ final class ConsensusChecker {
 
     void checkDurableRecord(int memberId, GroupRecord record) {
         VoterImage voter = getVoter(memberId);
+        if (record.hasReset()) {
+resetLog(memberId, record.getReset());
+}
         voter.raisePromise(record.getPromisedBallot());
         HistoryNode keptRowsNode = voter.hasRows && !record.getDropsRows() ? voter.committedNode : tree.getRoot();
         voter.hasRows &= !record.getDropsRows() && !record.hasSkip();
@@ -235,7 +238,18 @@ final class ConsensusChecker {
         checkRetention(memberId, voter);
     }
 
-    private void skipEntries(int memberId, Skip skip) {
+    private void resetLog(int memberId, Skip reset) {
+    VoterImage voter = getVoter(memberId);
+    requireTrue(hasPermittedLoss(), "false fork", "%s resets its log, although no voter has lost votes", voter.name);
+    voter.discardLog(tree.getRoot());
+    if (reset.getPosition() > 0) {
+        voter.hasRows = false;
+        skipEntries(memberId, reset);
+        voter.stablePosition = reset.getPosition();
+    }
+}
+
+private void skipEntries(int memberId, Skip skip) {
         VoterImage voter = getVoter(memberId);
         long position = skip.getPosition();
         if (isRecovering(memberId) && tree.findDurableNode(position) == null) {
@@ -362,10 +376,9 @@ final class ConsensusChecker {
                     "agreement",
                     "%s commits an entry at position %d that was not chosen".formatted(voter.name, position));
         }
-        boolean mixesRows = voter.hasRows && !voter.committedNode.equals(node.getParent());
-        voter.hasAlteredRows |= mixesRows;
+        
         requireTrue(
-                !mixesRows || durability.isForkOpen(),
+                !voter.hasRows || voter.committedNode.equals(node.getParent()),
                 "mixed histories",
                 "%s applies position %d to the rows of another history",
                 voter.name,

@@ -97,7 +97,20 @@ final class VoterImage {
         return ((hasRows || hasAlteredRows) && commitPosition >= position) || lostRowsPosition >= position;
     }
 
-    void advanceCommitPosition(long position) {
+    /** Discards everything but the promise. Retention may still count on the discarded rows. */
+void discardLog(HistoryNode root) {
+    lostRowsPosition = Math.max(lostRowsPosition, hasRows ? commitPosition : 0);
+    acceptedBallot = Ballot.getDefaultInstance();
+    highestMark = LogId.getDefaultInstance();
+    commitPosition = 0;
+    lastPosition = 0;
+    stablePosition = 0;
+    committedNode = root;
+    hasRows = true;
+    tail.clear();
+}
+
+void advanceCommitPosition(long position) {
         commitPosition = position;
         lastPosition = Math.max(lastPosition, position);
         tail.headMap(position, true).clear();

@@ -1,4 +1,4 @@
-package io.kopra.core.scrub;
+package io.kopra.core.replica;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.KeyRange;
@@ -15,24 +15,24 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads all rows of a view with one worker job for each page, so that the event loop sees the progress and sets the pace. */
-final class RowScan implements AutoCloseable {
+public final class RowScan implements AutoCloseable {
     private final Workers workers;
     private final RowView rows;
 
     /** Null after the last page. */
     private @Nullable ByteString nextKey = ByteString.EMPTY;
 
-    RowScan(Workers workers, RowView rows) {
+    public RowScan(Workers workers, RowView rows) {
         this.workers = workers;
         this.rows = rows;
     }
 
-    boolean hasNextPage() {
+    public boolean hasNextPage() {
         return nextKey != null;
     }
 
     /** Applies {@code pageReader} to the next page on a worker. No other method may be called before {@code onResult}. */
-    <T> void readPage(Function<List<Row>, T> pageReader, Consumer<T> onResult) {
+    public <T> void readPage(Function<List<Row>, T> pageReader, Consumer<T> onResult) {
         Scan scan = Scan.newBuilder()
                 .setRange(KeyRange.newBuilder().setStart(Objects.requireNonNull(nextKey)))
                 .build();

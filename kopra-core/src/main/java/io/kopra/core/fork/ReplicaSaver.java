@@ -1,0 +1,169 @@
+package io.kopra.core.fork;
+
+import io.kopra.core.replica.ActiveGroups;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import io.kopra.core.replica.BatchWriter;
+import java.util.function.BooleanSupplier;
+import com.google.protobuf.ByteString;
+import io.kopra.core.proto.Effects;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupState;
+import io.kopra.api.Limits;
+import java.util.List;
+import io.kopra.core.replica.LocalVoter;
+import io.kopra.core.runtime.NodeRuntime;
+import org.jspecify.annotations.Nullable;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.api.proto.Row;
+import io.kopra.core.replica.RowScan;
+import io.kopra.api.proto.SavedCopy;
+import io.kopra.core.proto.SavedCopyRecord;
+import io.kopra.core.proto.SavedPage;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.replica.StoredEntries;
+/** Copies a replica to {@link SavedCopies}, a page at a time: its rows, or a witness's retained entries, and then its tail. */
+public final class ReplicaSaver {
+    /** Each save has one page on the heap. */
+    private static final int MAX_SAVES = 8;
+
+    private final NodeRuntime runtime;
+    private final LocalVoter localVoter;
+    private final BatchWriter batches;
+    private final ReplicaCache replicas;
+    private final SavedCopies copies;
+    private final ActiveGroups<Save> saves = new ActiveGroups<>();
+
+    public ReplicaSaver(NodeRuntime runtime, LocalVoter localVoter, BatchWriter batches, ReplicaCache replicas, SavedCopies copies) {
+        this.runtime = runtime;
+        this.localVoter = localVoter;
+        this.batches = batches;
+        this.replicas = replicas;
+        this.copies = copies;
+    }
+
+    boolean isSaving(Replica replica, SavedCopy.Cause cause) {
+        Save save = saves.findState(replica);
+        return save != null && save.record.getCopy().getCause() == cause;
+    }
+
+    /**
+     * Starts to save the replica as it is now. Returns false if it is already being saved, too many are, or the disk is full.
+     *
+     * @param discarder runs after the last page, unless the disk has become full or the shard has moved. It returns whether
+     *     it has discarded the replica's data. If not, the copy is deleted.
+     */
+    public boolean tryStartSave(Replica replica, SavedCopy.Cause cause, BooleanSupplier discarder) {
+        if (saves.findState(replica) != null || saves.getGroupCount() >= MAX_SAVES || runtime.isDiskFull()) {
+            return false;
+        }
+        Save save = new Save(replica, cause, discarder);
+        saves.putState(replica, save);
+        batches.runAfterWrite(save::saveNextPage);
+        return true;
+    }
+
+    private final class Save {
+        private final Replica replica;
+        private final BooleanSupplier discarder;
+        private final SavedCopyRecord.Builder record;
+        private final GroupState state;
+        private final long commitPosition;
+        private final @Nullable RowScan rowScan;
+        private final StoreSnapshot snapshot = runtime.environment().storage().acquireSnapshot();
+        private final StoredEntries storedEntries;
+        private final long firstHeapPosition;
+        private final ArrayDeque<Entry> heapEntries;
+        private long nextPosition;
+
+        Save(Replica replica, SavedCopy.Cause cause, BooleanSupplier discarder) {
+            this.replica = replica;
+            this.discarder = discarder;
+            record = copies.startCopy(replica, cause);
+            record.getCopyBuilder().setHasAllRows(replica.hasRows());
+            state = replica.getState();
+            commitPosition = replica.getCommitPosition();
+            rowScan = replica.hasRows() ? new RowScan(runtime.environment().workers(), replicas.openRowView(replica)) : null;
+            storedEntries = replica.getStoredEntries();
+            nextPosition = (replica.hasRows() ? commitPosition : replica.getStablePosition()) + 1;
+            firstHeapPosition = Math.max(nextPosition, replica.getFirstHeapPosition());
+            heapEntries = new ArrayDeque<>(replica.copyEntriesFrom(firstHeapPosition));
+        }
+
+        void saveNextPage() {
+            if (runtime.isDiskFull() || localVoter.findVoters(replica) == null) {
+                finishSave(false);
+            } else if (rowScan != null && rowScan.hasNextPage()) {
+                rowScan.readPage(this::convertRows, entry -> addPage(commitPosition, List.of(entry)));
+            } else if (nextPosition < firstHeapPosition) {
+                ByteString groupKey = replica.getGroupKey();
+                runtime.environment().workers().submitJob(
+                        () -> storedEntries.loadEntries(snapshot, groupKey, nextPosition, firstHeapPosition - 1, Limits.MAX_PAGE_BYTES),
+                        this::addEntries);
+            } else if (!heapEntries.isEmpty()) {
+                addEntries(pollPage(heapEntries));
+            } else {
+                finishSave(discarder.getAsBoolean());
+            }
+        }
+
+        private Entry convertRows(List<Row> rows) {
+            Effects.Builder effects = Effects.newBuilder();
+            rows.forEach(row -> effects.addMutationsBuilder().setPut(row));
+            return Entry.newBuilder().setState(state).setEffects(effects.build().toByteString()).build();
+        }
+
+        private void addEntries(List<Entry> entries) {
+            addPage(nextPosition, entries);
+            nextPosition += entries.size();
+        }
+
+        private void addPage(long firstPosition, List<Entry> entries) {
+            copies.addPage(record, createPage(replica, firstPosition, entries));
+            batches.runAfterWrite(this::saveNextPage);
+        }
+
+        private void finishSave(boolean isDiscarded) {
+            saves.removeState(replica);
+            snapshot.close();
+            if (rowScan != null) {
+                rowScan.close();
+            }
+            if (isDiscarded && record.getCopy().getPageCount() > 0) {
+                copies.saveRecord(record.setStage(SavedCopyRecord.Stage.REPORTED).build());
+            } else {
+                copies.deleteCopy(record.build());
+            }
+        }
+    }
+
+    /** Saves the tail from {@code firstPosition} on in the open batch, as an {@code UNCONFIRMED} copy. */
+    void saveTail(Replica replica, long firstPosition) {
+        SavedCopyRecord.Builder record = copies.startCopy(replica, SavedCopy.Cause.OVERWRITTEN_ENTRIES)
+                .setStage(SavedCopyRecord.Stage.UNCONFIRMED);
+        ArrayDeque<Entry> entries = new ArrayDeque<>(replica.copyEntriesFrom(firstPosition));
+        while (!entries.isEmpty()) {
+            long position = replica.getLastPosition() + 1 - entries.size();
+            copies.addPage(record, createPage(replica, position, pollPage(entries)));
+        }
+    }
+
+    /** Removes the first of {@code entries}, through the one that reaches {@link Limits#MAX_PAGE_BYTES}. */
+    private static List<Entry> pollPage(ArrayDeque<Entry> entries) {
+        List<Entry> page = new ArrayList<>();
+        for (long byteCount = 0; byteCount < Limits.MAX_PAGE_BYTES && !entries.isEmpty(); ) {
+            page.add(entries.remove());
+            byteCount += page.getLast().getSerializedSize();
+        }
+        return page;
+    }
+
+    private SavedPage createPage(Replica replica, long firstPosition, List<Entry> entries) {
+        return SavedPage.newBuilder()
+                .setFirstPosition(firstPosition)
+                .setShardOffset(localVoter.getShardOffset(replica))
+                .addAllEntries(entries)
+                .build();
+    }
+}

@@ -1,0 +1,240 @@
+package io.kopra.core.fork;
+
+import io.kopra.core.model.HiddenEntries;
+import java.util.ArrayList;
+import io.kopra.core.replica.BatchWriter;
+import com.google.protobuf.ByteString;
+import io.kopra.core.model.ClientPositions;
+import java.util.function.Consumer;
+import java.time.Duration;
+import io.kopra.core.proto.Effects;
+import io.kopra.core.proto.Entry;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.core.proto.GroupState;
+import io.kopra.api.KopraException;
+import java.util.List;
+import io.kopra.core.replica.LocalVoter;
+import java.util.Map;
+import io.kopra.api.proto.Mutation;
+import java.util.NavigableMap;
+import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.api.proto.NodeStatus;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.kopra.api.proto.ReadSavedCopyRequest;
+import io.kopra.api.proto.ReadSavedCopyResponse;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.transaction.RowSpace;
+import io.kopra.api.proto.SavedCopy;
+import io.kopra.core.proto.SavedCopyRecord;
+import io.kopra.core.proto.SavedPage;
+import io.kopra.api.proto.SavedWrite;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.model.StoredMessages;
+import java.util.stream.Stream;
+import com.google.common.collect.Streams;
+import io.kopra.core.environment.Table;
+import java.util.TreeMap;
+/**
+ * The rows and entries that this node has saved before it discarded them. They are in METADATA, so they outlive the move of
+ * their shard. The heap holds each copy's record, and the store its pages.
+ */
+public final class SavedCopies {
+    /** With the daily compaction, a deleted group's pages are gone within the 7 days that docs/storage.md promises. */
+    private static final Duration RETENTION_AFTER_DELETION = Duration.ofDays(5);
+
+    private static final int MAX_LISTED_COPIES = 1000;
+    private static final int MAX_STATUS_COPIES = 16;
+
+    private final NodeRuntime runtime;
+    private final LocalVoter localVoter;
+    private final BatchWriter batches;
+    private final ReplicaCache replicas;
+
+    /** By copy id. */
+    private final NavigableMap<Long, SavedCopyRecord> reportedRecords = new TreeMap<>();
+
+    private final Map<Long, SavedCopyRecord> unreportedRecords = new TreeMap<>();
+    private long lastCheckedCopyId;
+
+    public SavedCopies(NodeRuntime runtime, LocalVoter localVoter, BatchWriter batches, ReplicaCache replicas) {
+        this.runtime = runtime;
+        this.localVoter = localVoter;
+        this.batches = batches;
+        this.replicas = replicas;
+        readRecords(runtime).forEach(this::cacheRecord);
+        listRecords(SavedCopyRecord.Stage.INCOMPLETE).forEach(this::deleteCopy);
+    }
+
+    /** Reads the records of all copies. Blocks. */
+    public static List<SavedCopyRecord> readRecords(NodeRuntime runtime) {
+        List<SavedCopyRecord> records = new ArrayList<>();
+        try (StoreSnapshot snapshot = runtime.environment().storage().acquireSnapshot()) {
+snapshot.scanRange(
+                Table.METADATA,
+                StoreKeys.SAVED_COPIES,
+                StoreKeys.SAVED_COPIES.concat(StoreKeys.GROUP_END),
+                false,
+                (_, value) -> records.add(StoredMessages.parseMessage(SavedCopyRecord.parser(), value)));
+        }
+return records;
+    }
+
+    /** Returns the record of an incomplete copy that ends at the last position of {@code replica}. */
+    SavedCopyRecord.Builder startCopy(Replica replica, SavedCopy.Cause cause) {
+        GroupState state = replica.getStateAt(replica.getLastPosition());
+        SavedCopyRecord.Builder record =
+                SavedCopyRecord.newBuilder().setDeletionPosition(replica.getState().getLastDeletion().getPosition());
+        record.getCopyBuilder()
+                .setCopyId(runtime.environment().random().nextLong(1, Long.MAX_VALUE))
+                .setGroupId(replica.getGroupId())
+                .setCause(cause)
+                .setPosition(ClientPositions.computePosition(replica.getLastPosition(), localVoter.getShardOffset(replica), state))
+                .setHistoryId(HiddenEntries.getVisibleHistoryId(replica.getLastPosition(), state))
+                .setSavedMillis(runtime.environment().clock().getWallMillis());
+        return record;
+    }
+
+    void addPage(SavedCopyRecord.Builder record, SavedPage page) {
+        int pageIndex = record.getCopy().getPageCount();
+        batches.saveMetadata(createPageKey(record.getCopy().getCopyId(), pageIndex), page.toByteString());
+        record.getCopyBuilder().setPageCount(pageIndex + 1);
+        saveRecord(record.build());
+    }
+
+    /** The record is durable with the open batch, and so no later than a discard that follows this call. */
+    void saveRecord(SavedCopyRecord record) {
+        cacheRecord(record);
+        batches.saveMetadata(createRecordKey(record), record.toByteString());
+    }
+
+    private void cacheRecord(SavedCopyRecord record) {
+        long copyId = record.getCopy().getCopyId();
+        unreportedRecords.remove(copyId);
+        (record.getStage() == SavedCopyRecord.Stage.REPORTED ? reportedRecords : unreportedRecords).put(copyId, record);
+    }
+
+    /** {@code stage} is not {@code REPORTED}. */
+    List<SavedCopyRecord> listRecords(SavedCopyRecord.Stage stage) {
+        return unreportedRecords.values().stream().filter(record -> record.getStage() == stage).toList();
+    }
+
+    void deleteCopy(SavedCopyRecord record) {
+        deletePages(record.getCopy());
+        batches.saveMetadata(createRecordKey(record), null);
+        reportedRecords.remove(record.getCopy().getCopyId());
+        unreportedRecords.remove(record.getCopy().getCopyId());
+    }
+
+    private void deletePages(SavedCopy copy) {
+        for (int pageIndex = 0; pageIndex < copy.getPageCount(); pageIndex++) {
+            batches.saveMetadata(createPageKey(copy.getCopyId(), pageIndex), null);
+        }
+    }
+
+    /** Deletes the reported copies among {@code copyIds}. */
+    public void deleteCopies(List<Long> copyIds) {
+        copyIds.stream().map(reportedRecords::get).filter(Objects::nonNull).toList().forEach(this::deleteCopy);
+    }
+
+    public void fillStatus(NodeStatus.Builder status) {
+        status.setSavedCopyCount(reportedRecords.size()).addAllSavedCopies(listCopies(0, MAX_STATUS_COPIES));
+    }
+
+    /** Returns the next reported copies, by ascending id. */
+    public List<SavedCopy> listCopies(long afterCopyId) {
+        return listCopies(afterCopyId, MAX_LISTED_COPIES);
+    }
+
+    private List<SavedCopy> listCopies(long afterCopyId, int limit) {
+        return Streams.stream(reportedRecords.tailMap(afterCopyId, false).values().iterator())
+                .limit(limit)
+                .map(SavedCopyRecord::getCopy)
+                .toList();
+    }
+
+    /** Throws {@link KopraException} if this node has no such page. */
+    public void readPage(ReadSavedCopyRequest request, Consumer<ReadSavedCopyResponse> onPage) {
+        SavedCopy copy = reportedRecords.getOrDefault(request.getCopyId(), SavedCopyRecord.getDefaultInstance()).getCopy();
+        if (Integer.compareUnsigned(request.getPageIndex(), copy.getPageCount()) >= 0) {
+            throw new KopraException(
+                    ErrorCode.INVALID_REQUEST,
+                    "The node has no page %s of saved copy %016x".formatted(Integer.toUnsignedString(request.getPageIndex()), request.getCopyId()));
+        }
+        ByteString key = createPageKey(request.getCopyId(), request.getPageIndex());
+        batches.runAfterWrite(() -> runtime.queryStore(snapshot -> decodePage(snapshot.getValue(Table.METADATA, key)), onPage));
+    }
+
+    private static ReadSavedCopyResponse decodePage(@Nullable ByteString encodedPage) {
+        ReadSavedCopyResponse.Builder response = ReadSavedCopyResponse.newBuilder();
+        if (encodedPage == null) {
+            return response.setIsDeleted(true).build();
+        }
+        SavedPage page = StoredMessages.parseMessage(SavedPage.parser(), encodedPage);
+        long logPosition = page.getFirstPosition();
+        for (Entry entry : page.getEntriesList()) {
+            SavedWrite.Builder write = response.addWritesBuilder()
+                    .setPosition(ClientPositions.computePosition(logPosition++, page.getShardOffset(), entry.getState()));
+            for (Mutation mutation : StoredMessages.parseMessage(Effects.parser(), entry.getEffects()).getMutationsList()) {
+                if (RowSpace.getUserSpace(entry.getState()).containsMutation(mutation)) {
+                    write.addMutations(RowSpace.decodeMutation(mutation));
+                } else {
+                    write.addInternalMutations(mutation);
+                }
+            }
+        }
+        return response.build();
+    }
+
+    /** Returns why the copies prevent an erasure, or null. No deletion reaches their pages. */
+    public @Nullable String describeErasureBlocker() {
+        return Stream.concat(reportedRecords.values().stream(), unreportedRecords.values().stream())
+                .filter(record -> record.getCopy().getPageCount() > 0)
+                .findFirst()
+                .map(record -> "The node has saved discarded rows of group %s, %s".formatted(
+                        record.getCopy().getGroupId(),
+                        record.getStage() == SavedCopyRecord.Stage.REPORTED
+                                ? "which `kopra fork acknowledge` deletes"
+                                : "and has not yet decided whether they are from a fork"))
+                .orElse(null);
+    }
+
+    /** Checks one copy in each tick for a deletion of its group. */
+    public void runTick() {
+        Long copyId = reportedRecords.higherKey(lastCheckedCopyId);
+        lastCheckedCopyId = copyId == null ? 0 : copyId;
+        SavedCopyRecord record = reportedRecords.get(lastCheckedCopyId);
+        if (record == null || record.getCopy().getPageCount() == 0) {
+            return;
+        }
+        SavedCopy copy = record.getCopy();
+        if (copy.getErasureMillis() == 0) {
+            if (localVoter.topology().findVoters(localVoter.topology().computeShard(copy.getGroupId())) != null) {
+                replicas.withReplica(copy.getGroupId(), replica -> scheduleErasureIfDeleted(record, replica.getState()));
+            }
+        } else if (runtime.environment().clock().getWallMillis() >= copy.getErasureMillis()) {
+            deletePages(copy);
+            saveRecord(record.toBuilder().setCopy(copy.toBuilder().clearPageCount()).build());
+        }
+    }
+
+    private void scheduleErasureIfDeleted(SavedCopyRecord record, GroupState state) {
+        long deletionPosition = state.getLastDeletion().getPosition();
+        boolean isDeleted = deletionPosition > record.getDeletionPosition()
+                || (state.getIsDeleted() && deletionPosition != record.getDeletionPosition());
+        if (isDeleted && record.equals(reportedRecords.get(record.getCopy().getCopyId()))) {
+            long erasureMillis = runtime.environment().clock().getWallMillis() + RETENTION_AFTER_DELETION.toMillis();
+            saveRecord(record.toBuilder().setCopy(record.getCopy().toBuilder().setErasureMillis(erasureMillis)).build());
+        }
+    }
+
+    private static ByteString createRecordKey(SavedCopyRecord record) {
+        return StoreKeys.SAVED_COPIES.concat(StoreKeys.encodeLong(record.getCopy().getCopyId()));
+    }
+
+    private static ByteString createPageKey(long copyId, int pageIndex) {
+        return StoreKeys.SAVED_PAGES.concat(StoreKeys.encodeLong(copyId)).concat(StoreKeys.encodeLong(pageIndex));
+    }
+}

@@ -1,0 +1,233 @@
+package io.kopra.testkit.simulation;
+
+import io.kopra.api.proto.AcknowledgeForksRequest;
+import java.util.ArrayList;
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.CommitRequest;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.kopra.api.proto.DeleteGroup;
+import java.time.Duration;
+import io.kopra.api.proto.ErrorCode;
+import com.google.common.collect.Iterables;
+import java.util.List;
+import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
+import java.util.Objects;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.kopra.api.proto.SavedCopy;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.Table;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** What a replica discards after a fork is saved first, and reported until an operator acknowledges it. */
+class SavedCopyScenarioTest {
+    private final ForkedCluster forked = new ForkedCluster(3);
+    private final ScriptedCluster script = forked.script;
+
+    /** No request and no message of the scrubber helps. */
+    @ParameterizedTest
+    @CsvSource({"ab, 1, 1", "ab, 1, 3", "ab, 3, 1", "ac, 1, 1", "ac, 1, 3", "ac, 3, 1", "cb, 1, 1", "cb, 1, 3", "cb, 3, 1", "abc, 1, 1"})
+    void forkIsReportedWithinFourLeaseDurations(String fullSites, int firstCount, int secondCount) {
+        Runnable heal = forkGroup(fullSites, firstCount, secondCount);
+        Runnable _ = script.dropMessages(sent -> sent.message().hasScrub());
+
+        heal.run();
+        script.runFor(4 * LEASE_NANOS);
+
+        assertThat(forked.listReportedCopies()).extracting(SavedCopy::getCause).containsExactly(SavedCopy.Cause.FORK);
+        assertLostCommitsAreSaved();
+    }
+
+    /** Each side has trimmed its log, so only the change lists show the fork. */
+    @Test
+    void forkWithDisjointFullSitesIsReportedWithinFourLeaseDurations() {
+        Runnable heal = forked.forkCluster(
+                () -> {
+                    forked.commitPlacement(GROUP_ID, A, List.of(A, C));
+                    commitWrites(A, 1);
+                },
+                () -> {
+                    forked.commitPlacement(GROUP_ID, B, List.of(B, C));
+                    commitWrites(B, 1);
+                });
+        Runnable _ = script.dropMessages(sent -> sent.message().hasScrub());
+
+        heal.run();
+        script.runFor(4 * LEASE_NANOS);
+
+        assertThat(forked.listReportedCopies()).isNotEmpty();
+        assertLostCommitsAreSaved();
+    }
+
+    @Test
+    void copySurvivesAPowerLossAtEachStepOfTheRepair() {
+        for (int stepCount = 0; stepCount < 60; stepCount++) {
+            SavedCopyScenarioTest test = new SavedCopyScenarioTest();
+            test.forkGroup("ab", 3, 2).run();
+            test.script.runUntil(() -> test.script.sentMessages.stream().anyMatch(sent -> sent.message().getFork().hasRejection()));
+            test.script.cutPowerAfterSteps(B, stepCount);
+            test.script.runFor(10 * LEASE_NANOS);
+            test.assertLostCommitsAreSaved();
+        }
+    }
+
+    /** C leads and acknowledges the write, and A never learns that it is committed. The other group's votes reveal the rollback. */
+    @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void acknowledgedEntryInATailIsSavedBeforeItIsOverwritten(boolean awaitsSuspicion) {
+forked.awaitsSuspicion = awaitsSuspicion;
+        forked.commitPlacement(GROUP_ID, C, List.of(C, B));
+        Runnable heal = forked.forkCluster(
+                () -> {
+                    forked.commitPlacement("other", C, List.of(C, A));
+forked.submitWrite(GROUP_ID, C);
+                    script.runUntil(() -> !forked.commits.isEmpty());
+                },
+                () -> commitWrites(B, 2));
+
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+
+        assertThat(forked.listReportedCopies()).extracting(SavedCopy::getCause).containsExactly(SavedCopy.Cause.OVERWRITTEN_ENTRIES);
+        assertLostCommitsAreSaved();
+    }
+
+    @Test
+    void overwrittenEntryIsNeitherReportedNorKeptIfNoVoterHasLostVotes() {
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B));
+        script.runFor(LEASE_NANOS);
+        Runnable heal = script.isolateSites(A);
+        forked.submitWrite(GROUP_ID, A);
+        script.runFor(LEASE_NANOS);
+        script.getMachine(A).killProcess().run();
+        script.commitWrite(B);
+
+        heal.run();
+        script.runUntil(() -> script.getCounter(A, "learned_entries") > 0);
+        assertThat(findErasureBlocker(A)).get().asString().contains("has not yet decided");
+        script.runFor(3 * LEASE_NANOS);
+
+        assertThat(findErasureBlocker(A)).isEmpty();
+        assertThat(forked.listReportedCopies()).isEmpty();
+    }
+
+    @Test
+    void copyOutlivesAMoveAndARestartAndBlocksErasureUntilItIsAcknowledged() {
+        SavedCopy copy = saveCopyAtB();
+        Member newNode = script.cluster.addMachine(B).createMember();
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setAdd(newNode))).isNull();
+        script.awaitSettledMembers();
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setDrain(script.getMachine(B).getName()))).isNull();
+        script.awaitSettledMembers();
+        restartNode(B);
+
+        assertThat(forked.listReportedCopies()).containsExactly(copy);
+        assertLostCommitsAreSaved();
+        assertThat(findErasureBlocker(B)).get().asString().contains("kopra fork acknowledge");
+
+        AcknowledgeForksRequest request = AcknowledgeForksRequest.newBuilder().addCopyIds(copy.getCopyId()).setGroupId(GROUP_ID).build();
+        for (Machine machine : script.cluster.getMachines()) {
+            forked.<Boolean>callNode(machine, (node, onResult) -> node.acknowledgeForks(request, () -> onResult.accept(true)));
+        }
+        restartNode(B);
+
+        assertThat(forked.listReportedCopies()).isEmpty();
+        assertThat(Objects.requireNonNull(script.getMachine(A).getStatus()).getDivergencesList()).isEmpty();
+        assertThat(countStoredPages(B)).isZero();
+        assertThat(findErasureBlocker(B)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pagesAreErasedFiveDaysAfterTheDeletionOfTheirGroup(boolean isDeleted) {
+        saveCopyAtB();
+        if (isDeleted) {
+            CommitRequest.Builder commit = forked.createCommit().setDeleteGroup(DeleteGroup.getDefaultInstance());
+            script.awaitSuccesses(List.of(script.execute(A, script.createRequest(GROUP_ID).setCommit(commit).build())));
+        }
+        script.runFor(LEASE_NANOS);
+        assertThat(countStoredPages(B)).isOne();
+
+        script.getHardware(B).clock.stepWallClock(Duration.ofDays(5).toMillis());
+        script.runFor(LEASE_NANOS);
+
+        assertThat(countStoredPages(B)).isEqualTo(isDeleted ? 0 : 1);
+        assertThat(forked.listReportedCopies()).hasSize(1);
+    }
+
+    @Test
+    void replicaWithAFullDiskKeepsItsRowsUntilItCanSaveThem() {
+        Runnable heal = forkGroup("ab", 3, 1);
+        Runnable freeDisk = script.getHardware(B).fullDisk.addHold();
+        heal.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(forked.listReportedCopies()).isEmpty();
+        assertThat(Objects.requireNonNull(script.getMachine(A).getStatus()).getDivergencesList())
+                .anyMatch(divergence -> divergence.getRepairedSitesCount() == 0);
+
+        freeDisk.run();
+        script.runFor(10 * LEASE_NANOS);
+        assertLostCommitsAreSaved();
+    }
+
+    private SavedCopy saveCopyAtB() {
+        forkGroup("ab", 3, 1).run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        script.runFor(20 * LEASE_NANOS);
+        return Iterables.getOnlyElement(forked.listCopies(script.getMachine(B)));
+    }
+
+    private Runnable forkGroup(String fullSites, int firstCount, int secondCount) {
+        forked.commitPlacement(GROUP_ID, A, fullSites.chars().mapToObj(letter -> letter - 'a').toList());
+        script.runFor(LEASE_NANOS);
+        return forked.forkCluster(() -> commitWrites(A, firstCount), () -> commitWrites(B, secondCount));
+    }
+
+    private void commitWrites(int site, int writeCount) {
+for (int index = 0; index < writeCount; index++) {
+forked.commitWrite(GROUP_ID, site);
+}
+        script.runFor(LEASE_NANOS);
+    }
+
+    private void assertLostCommitsAreSaved() {
+        script.awaitSettledMembers();
+        List<Long> keptIds = forked.readActionIds(GROUP_ID, A);
+        List<Long> savedIds = forked.readSavedActionIds(GROUP_ID);
+        assertThat(forked.readActionIds(GROUP_ID, B)).isEqualTo(keptIds);
+        assertThat(forked.commits)
+                .filteredOn(commit -> !keptIds.contains(commit.actionId()))
+                .isNotEmpty()
+                .allMatch(commit -> savedIds.contains(commit.actionId()), "is in a saved copy")
+                .allMatch(commit -> forked.executeWriteOn(commit) == ErrorCode.STALE_POSITION, "is refused as a base");
+    }
+
+    private Optional<String> findErasureBlocker(int site) {
+        return forked.callNode(script.getMachine(site), (node, onResult) -> node.prepareErasure(failure -> onResult.accept(Optional.ofNullable(failure))));
+    }
+
+    private int countStoredPages(int site) {
+        List<ByteString> keys = new ArrayList<>();
+        try (StoreSnapshot snapshot = script.getHardware(site).store.acquireSnapshot()) {
+            snapshot.scanRange(Table.METADATA, StoreKeys.SAVED_PAGES, StoreKeys.SAVED_PAGES.concat(StoreKeys.GROUP_END), false, (key, _) -> keys.add(key));
+        }
+        return keys.size();
+    }
+
+    private void restartNode(int site) {
+        script.getMachine(site).killProcess().run();
+        script.runFor(3 * LEASE_NANOS);
+    }
+}

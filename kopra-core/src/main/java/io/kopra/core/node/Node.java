@@ -284,7 +284,7 @@ public final class Node implements CallHandler {
 
     /** See {@link ErasureBarrier#requestPass}. Throws {@link KopraException} if the node is not running. */
     public void prepareErasure(Consumer<@Nullable String> onFinished) {
-        getRunningNode().getRoles().erasureBarrier.requestPass(onFinished);
+        getRunningNode().prepareErasure(onFinished);
     }
 
     /** Throws {@link KopraException} if the node is not running. */

@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.erasure.ValueIndexBarrier;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.MessageSender;
@@ -538,5 +539,12 @@ final class RunningNode implements Membership.Host {
 
     private void submitBatchIfDue() {
         replicas.finishBatch(roles.changeLog.getNeededSequence());
+    }
+
+    void prepareErasure(Consumer<@Nullable String> onFinished) {
+        Consumer<@Nullable String> requestPass = indexFailure -> getRoles()
+                .erasureBarrier
+                .requestPass(failure -> onFinished.accept(failure == null ? indexFailure : failure));
+        new ValueIndexBarrier(runtime, replicas, getRoles()::submitCall, requestPass).startPass();
     }
 }

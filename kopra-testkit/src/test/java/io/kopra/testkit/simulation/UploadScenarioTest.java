@@ -24,6 +24,7 @@ import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,29 @@ class UploadScenarioTest {
         script.runFor(Duration.ofSeconds(1).toNanos());
 
         assertThat(listKeys()).containsExactly(key, createChunkKey(value.uploadId()));
+    }
+
+    @Test
+    void erasureWaitsUntilUnreferencedChunksAreDeleted() {
+        int orphanCount = 80;
+        ByteString content = ByteString.copyFrom(new byte[1 << 20]);
+        for (int index = 0; index < orphanCount; index++) {
+            Key orphanKey = createChunkKey(ActionRegistry.encodeTransactionId(1, index));
+            RestoreChunk.Builder chunk = RestoreChunk.newBuilder()
+                    .addRows(Mutations.createRow(orphanKey.bytes(), content))
+                    .setChunkIndex(index)
+                    .setIsLast(index == orphanCount - 1);
+            long id = script.testbed.registry().allocateId();
+            executeRequest(script.createRequest(GROUP_ID)
+                    .setCommit(script.testbed.client().createCommit(id).setRestoreChunk(chunk)));
+        }
+
+        List<String> failures = new ArrayList<>();
+        script.getMachine(A).runOnNode(node -> node.prepareErasure(failures::add));
+        script.runUntil(() -> !failures.isEmpty());
+
+        assertThat(failures).containsOnlyNulls();
+        assertThat(listKeys()).isEmpty();
     }
 
     private TransactionId startUpload(long creationMillis) {

@@ -54,6 +54,8 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [A barrier before `erase-deleted`](erasure-barrier.md)
 - [Branches of the shard map](map-branches.md)
 - [One check for every transition of the shard map](map-transitions.md)
+- [Ending a fork without losing either side](fork-handling.md)
+- [A model of learners and rebuilds](learner-model.md)
 
 ## Storage
 
@@ -64,6 +66,7 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [Compaction, and what else a stored key costs](compaction.md)
 - [The row cache, and short jobs](row-cache.md)
 - [Data beyond memory](large-data.md)
+- [An instrument for the aged store](aged-store-benchmark.md)
 
 ## Speed
 

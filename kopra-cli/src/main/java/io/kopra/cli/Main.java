@@ -1,6 +1,5 @@
 package io.kopra.cli;
 
-import io.kopra.cli.command.ForkCommand;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.kopra.cli.command.BackupCommand;
 import io.kopra.cli.command.BenchCommand;
@@ -17,6 +16,7 @@ import io.kopra.cli.command.DeadLetterCommand;
 import io.kopra.cli.command.DeleteCommand;
 import io.kopra.cli.command.DemoCommand;
 import io.kopra.cli.command.DeployCommand;
+import io.kopra.cli.command.ForkCommand;
 import io.kopra.cli.command.GetCommand;
 import io.kopra.cli.command.GroupCommand;
 import io.kopra.cli.command.InitCommand;
@@ -60,7 +60,7 @@ public final class Main {
             CallCommand.class,
             GroupCommand.class,
             DeadLetterCommand.class,
-ForkCommand.class,
+            ForkCommand.class,
             StatusCommand.class,
             ConsoleCommand.class,
             MailServerCommand.class,

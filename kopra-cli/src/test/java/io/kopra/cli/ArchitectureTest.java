@@ -88,7 +88,7 @@ class ArchitectureTest {
                 "write",
                 "watch",
                 "fork",
-"scrub",
+                "scrub",
                 "erasure",
                 "membership.startup",
                 "membership.copy",

@@ -141,13 +141,20 @@ class DiskStorageTest {
         ByteString key = TestBatches.createKey(3);
         ByteString secret = TestBatches.createValue(3, 100);
         writeBatches(20, 100, 5);
-        submitWrites(() -> {}, new StoreWrite.Put(Table.ENTRIES, key, secret), new StoreWrite.Put(Table.METADATA, key, secret));
+        submitWrites(
+                () -> {},
+                new StoreWrite.Put(Table.ENTRIES, key, secret),
+                new StoreWrite.Put(Table.METADATA, key, secret));
         storage.close();
         assertThat(listDirectoriesWith(secret)).containsOnly("wal", "pages", "store");
 
         openStorage();
         storage.startErasures(this::submitWrites);
-        submitWrites(() -> {}, new StoreWrite.Delete(Table.ROWS, key), new StoreWrite.Delete(Table.ENTRIES, key), new StoreWrite.Delete(Table.METADATA, key));
+        submitWrites(
+                () -> {},
+                new StoreWrite.Delete(Table.ROWS, key),
+                new StoreWrite.Delete(Table.ENTRIES, key),
+                new StoreWrite.Delete(Table.METADATA, key));
         storage.eraseDeletedData().get();
         storage.close();
         assertThat(listDirectoriesWith(secret)).isEmpty();

@@ -184,14 +184,17 @@ public record NodeSummary(
 
     private static void addFindings(List<String> problems, NodeStatus status) {
         problems.addAll(status.getProblemsList());
-if (status.getSavedCopyCount() > 0) {
-    problems.add("has discarded data that may be acknowledged commits; `kopra fork list` shows its %d saved copies".formatted(status.getSavedCopyCount()));
-}
-status.getDivergencesList().stream()
-        .filter(divergence -> divergence.getRepairedSitesCount() > 0)
-        .map(Divergence::getGroupId)
-        .distinct()
-        .forEach(groupId -> problems.add("group %s had forked or was damaged, and needs `kopra fork acknowledge`".formatted(groupId)));
+        if (status.getSavedCopyCount() > 0) {
+            problems.add(
+                    "has discarded data that may be acknowledged commits; `kopra fork list` shows its %d saved copies"
+                            .formatted(status.getSavedCopyCount()));
+        }
+        status.getDivergencesList().stream()
+                .filter(divergence -> divergence.getRepairedSitesCount() > 0)
+                .map(Divergence::getGroupId)
+                .distinct()
+                .forEach(groupId -> problems.add(
+                        "group %s had forked or was damaged, and needs `kopra fork acknowledge`".formatted(groupId)));
         status.getUnscrubbedGroupIdsList()
                 .forEach(groupId -> problems.add("the scrubber cannot compare group " + groupId));
     }

@@ -1,16 +1,16 @@
 package io.kopra.cli.command;
 
 import com.google.common.collect.ImmutableMap;
-import java.util.Locale;
-import io.kopra.api.proto.Mutation;
 import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
+import io.kopra.api.proto.Mutation;
 import io.kopra.cli.framework.Text;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -54,12 +54,12 @@ final class DataEncoding {
         }
     }
 
-JsonObject describeMutation(Mutation mutation) {
-    JsonObject json = new JsonObject();
-    json.addProperty("kind", getKind(mutation));
-    getFields(mutation).forEach((name, bytes) -> addField(json, name, bytes));
-    return json;
-}
+    JsonObject describeMutation(Mutation mutation) {
+        JsonObject json = new JsonObject();
+        json.addProperty("kind", getKind(mutation));
+        getFields(mutation).forEach((name, bytes) -> addField(json, name, bytes));
+        return json;
+    }
 
     static String getKind(Mutation mutation) {
         return mutation.getKindCase().name().toLowerCase(Locale.ROOT);

@@ -1,47 +1,47 @@
 package io.kopra.cli.command;
 
-import io.kopra.core.model.ShardRecords;
-import io.kopra.api.proto.AcknowledgeForksRequest;
-import io.kopra.client.AdminClient;
-import io.kopra.api.proto.AdminGrpc;
-import java.util.ArrayList;
-import io.kopra.cli.framework.CommandError;
-import io.kopra.cli.framework.CommandException;
-import io.kopra.cli.framework.CommandResult;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.kopra.cli.framework.ExitStatus;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.util.HexFormat;
-import io.kopra.api.HistoryIds;
-import java.io.IOException;
-import java.time.Instant;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.gson.JsonObject;
-import io.kopra.cli.framework.KopraCommand;
-import java.util.LinkedHashMap;
-import java.util.List;
+import io.kopra.api.HistoryIds;
+import io.kopra.api.proto.AcknowledgeForksRequest;
+import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.ListSavedCopiesRequest;
-import java.util.Locale;
-import java.util.Map;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
-import io.kopra.cli.admin.MembershipAdmin;
 import io.kopra.api.proto.Mutation;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.function.Predicate;
 import io.kopra.api.proto.ReadSavedCopyRequest;
 import io.kopra.api.proto.ReadSavedCopyResponse;
 import io.kopra.api.proto.SavedCopy;
 import io.kopra.api.proto.SavedWrite;
+import io.kopra.cli.admin.MembershipAdmin;
+import io.kopra.cli.framework.CommandError;
+import io.kopra.cli.framework.CommandException;
+import io.kopra.cli.framework.CommandResult;
+import io.kopra.cli.framework.ExitStatus;
+import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
 import io.kopra.cli.framework.Text;
-import static com.google.common.base.Preconditions.checkArgument;
-
+import io.kopra.client.AdminClient;
+import io.kopra.core.model.ShardRecords;
+import java.io.IOException;
 import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,7 +53,14 @@ import picocli.CommandLine.Parameters;
         subcommands = {ForkCommand.ListCopies.class, ForkCommand.Export.class, ForkCommand.Acknowledge.class})
 public final class ForkCommand {
     private record CopyRow(
-            String id, String node, String groupId, String cause, long position, String historyId, String content, String savedAt) {}
+            String id,
+            String node,
+            String groupId,
+            String cause,
+            long position,
+            String historyId,
+            String content,
+            String savedAt) {}
 
     /** The saved copies of the members that answered, and the failures of the others. */
     private record Inventory(Map<Member, List<SavedCopy>> copiesByMember, List<String> failures) {
@@ -66,15 +73,17 @@ public final class ForkCommand {
     }
 
     /** Refuses the removal of a node that has saved copies, since they do not move with its shards. */
-static void checkNoSavedCopies(MembershipAdmin.View view, String nodeName) {
-    Member member = ShardRecords.findMemberByName(view.shardMap(), nodeName);
-    if (member != null && view.getStatus(member).getSavedCopyCount() > 0) {
-        throw new CommandException("INVALID_REQUEST",
-            "Node %s has saved copies of discarded rows. Export and acknowledge them first; see `kopra fork list`".formatted(nodeName));
+    static void checkNoSavedCopies(MembershipAdmin.View view, String nodeName) {
+        Member member = ShardRecords.findMemberByName(view.shardMap(), nodeName);
+        if (member != null && view.getStatus(member).getSavedCopyCount() > 0) {
+            throw new CommandException(
+                    "INVALID_REQUEST",
+                    "Node %s has saved copies of discarded rows. Export and acknowledge them first; see `kopra fork list`"
+                            .formatted(nodeName));
+        }
     }
-}
 
-private static CopyRow describeCopy(Member member, SavedCopy copy) {
+    private static CopyRow describeCopy(Member member, SavedCopy copy) {
         return new CopyRow(
                 HexFormat.of().toHexDigits(copy.getCopyId()),
                 member.getNodeName(),
@@ -86,23 +95,31 @@ private static CopyRow describeCopy(Member member, SavedCopy copy) {
                 Instant.ofEpochMilli(copy.getSavedMillis()).toString());
     }
 
-    private static Inventory fetchInventory(AdminClient admin, Duration timeout, Predicate<SavedCopy> filter) throws InterruptedException {
-        List<Member> members = new MembershipAdmin(admin, timeout).fetchView().shardMap().getMembersList().stream()
-                .filter(member -> member.getState() != MemberState.INVITED)
-                .toList();
+    private static Inventory fetchInventory(AdminClient admin, Duration timeout, Predicate<SavedCopy> filter)
+            throws InterruptedException {
+        List<Member> members = new MembershipAdmin(admin, timeout)
+                .fetchView().shardMap().getMembersList().stream()
+                        .filter(member -> member.getState() != MemberState.INVITED)
+                        .toList();
         Inventory inventory = new Inventory(new LinkedHashMap<>(), new ArrayList<>());
-        for (var result : admin.callMembers(members, address -> fetchCopies(admin, address, timeout, new ArrayList<>()))) {
+        for (var result :
+                admin.callMembers(members, address -> fetchCopies(admin, address, timeout, new ArrayList<>()))) {
             if (result.value() == null) {
                 inventory.failures().add(String.valueOf(result.failure()));
             } else {
-                inventory.copiesByMember().put(result.member(), result.value().stream().filter(filter).toList());
+                inventory
+                        .copiesByMember()
+                        .put(
+                                result.member(),
+                                result.value().stream().filter(filter).toList());
             }
         }
         return inventory;
     }
 
     /** Appends the pages that follow {@code copies} to it. */
-    private static CompletableFuture<List<SavedCopy>> fetchCopies(AdminClient admin, String address, Duration timeout, List<SavedCopy> copies) {
+    private static CompletableFuture<List<SavedCopy>> fetchCopies(
+            AdminClient admin, String address, Duration timeout, List<SavedCopy> copies) {
         ListSavedCopiesRequest request = ListSavedCopiesRequest.newBuilder()
                 .setAfterCopyId(copies.isEmpty() ? 0 : copies.getLast().getCopyId())
                 .build();
@@ -119,7 +136,14 @@ private static CopyRow describeCopy(Member member, SavedCopy copy) {
                 Text.formatTable(
                         List.of("ID", "NODE", "GROUP", "CAUSE", "POSITION", "CONTENT", "SAVED"),
                         rows.stream()
-                                .map(row -> List.of(row.id(), row.node(), row.groupId(), row.cause(), row.position(), row.content(), row.savedAt()))
+                                .map(row -> List.of(
+                                        row.id(),
+                                        row.node(),
+                                        row.groupId(),
+                                        row.cause(),
+                                        row.position(),
+                                        row.content(),
+                                        row.savedAt()))
                                 .toList()));
         return inventory.failures().isEmpty()
                 ? result
@@ -143,7 +167,9 @@ private static CopyRow describeCopy(Member member, SavedCopy copy) {
         }
     }
 
-    @Command(name = "export", description = "Write a saved copy to a new file, with one JSON object for each row or change.")
+    @Command(
+            name = "export",
+            description = "Write a saved copy to a new file, with one JSON object for each row or change.")
     static final class Export implements KopraCommand {
         @Mixin
         ConnectionOptions connection = new ConnectionOptions();
@@ -157,7 +183,9 @@ private static CopyRow describeCopy(Member member, SavedCopy copy) {
         @Parameters(index = "1", paramLabel = "FILE")
         Path outputFile = Path.of("");
 
-        @Option(names = "--internal", description = "Also write internal rows, such as queued messages and chunks of streamed values.")
+        @Option(
+                names = "--internal",
+                description = "Also write internal rows, such as queued messages and chunks of streamed values.")
         boolean includesInternalRows;
 
         private long lineCount;
@@ -167,10 +195,12 @@ private static CopyRow describeCopy(Member member, SavedCopy copy) {
             checkArgument(id.matches("\\p{XDigit}{16}"), "ID must have 16 hexadecimal digits, but is '%s'", id);
             long copyId = HexFormat.fromHexDigitsToLong(id);
             try (AdminClient admin = connection.openAdminClient()) {
-                Inventory inventory = fetchInventory(admin, connection.getTimeout(), copy -> copy.getCopyId() == copyId);
+                Inventory inventory =
+                        fetchInventory(admin, connection.getTimeout(), copy -> copy.getCopyId() == copyId);
                 for (var entry : inventory.copiesByMember().entrySet()) {
                     if (!entry.getValue().isEmpty()) {
-                        return exportCopy(admin, entry.getKey(), entry.getValue().getFirst());
+                        return exportCopy(
+                                admin, entry.getKey(), entry.getValue().getFirst());
                     }
                 }
                 throw inventory.failures().isEmpty()
@@ -181,24 +211,39 @@ private static CopyRow describeCopy(Member member, SavedCopy copy) {
 
         private CommandResult exportCopy(AdminClient admin, Member member, SavedCopy copy) throws Exception {
             if (copy.getPageCount() == 0) {
-                throw new CommandException("INVALID_REQUEST", "The rows of copy %s were erased after the deletion of its group".formatted(id));
+                throw new CommandException(
+                        "INVALID_REQUEST",
+                        "The rows of copy %s were erased after the deletion of its group".formatted(id));
             }
-            Files.createFile(outputFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            Files.createFile(
+                    outputFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
             try (Writer writer = Files.newBufferedWriter(outputFile)) {
                 for (int pageIndex = 0; pageIndex < copy.getPageCount(); pageIndex++) {
-                    ReadSavedCopyRequest request = ReadSavedCopyRequest.newBuilder().setCopyId(copy.getCopyId()).setPageIndex(pageIndex).build();
-                    writePage(writer, admin.callMethod(member.getAddress(), AdminGrpc.getReadSavedCopyMethod(), request, connection.getTimeout()).get());
+                    ReadSavedCopyRequest request = ReadSavedCopyRequest.newBuilder()
+                            .setCopyId(copy.getCopyId())
+                            .setPageIndex(pageIndex)
+                            .build();
+                    writePage(
+                            writer,
+                            admin.callMethod(
+                                            member.getAddress(),
+                                            AdminGrpc.getReadSavedCopyMethod(),
+                                            request,
+                                            connection.getTimeout())
+                                    .get());
                 }
             } catch (Exception e) {
                 Files.delete(outputFile);
                 throw e;
             }
-            return CommandResult.createSuccess(Map.of("line_count", lineCount), "Wrote %d lines to %s".formatted(lineCount, outputFile));
+            return CommandResult.createSuccess(
+                    Map.of("line_count", lineCount), "Wrote %d lines to %s".formatted(lineCount, outputFile));
         }
 
         private void writePage(Writer writer, ReadSavedCopyResponse page) throws IOException {
             if (page.getIsDeleted()) {
-                throw new CommandException("INVALID_REQUEST", "The copy %s was deleted during the export".formatted(id));
+                throw new CommandException(
+                        "INVALID_REQUEST", "The copy %s was deleted during the export".formatted(id));
             }
             for (SavedWrite write : page.getWritesList()) {
                 writeMutations(writer, write.getPosition(), write.getMutationsList(), false);
@@ -208,7 +253,8 @@ private static CopyRow describeCopy(Member member, SavedCopy copy) {
             }
         }
 
-        private void writeMutations(Writer writer, long position, List<Mutation> mutations, boolean isInternal) throws IOException {
+        private void writeMutations(Writer writer, long position, List<Mutation> mutations, boolean isInternal)
+                throws IOException {
             for (Mutation mutation : mutations) {
                 JsonObject json = encoding.describeMutation(mutation);
                 json.addProperty("position", position);
@@ -221,7 +267,9 @@ private static CopyRow describeCopy(Member member, SavedCopy copy) {
         }
     }
 
-    @Command(name = "acknowledge", description = "Delete a group's saved copies, and remove its repaired findings from `kopra status`.")
+    @Command(
+            name = "acknowledge",
+            description = "Delete a group's saved copies, and remove its repaired findings from `kopra status`.")
     static final class Acknowledge implements KopraCommand {
         @Mixin
         ConnectionOptions connection = new ConnectionOptions();
@@ -232,22 +280,33 @@ private static CopyRow describeCopy(Member member, SavedCopy copy) {
         @Option(names = "--all", description = "Every group.")
         boolean isForAllGroups;
 
-        @Option(names = "--accept-data-loss", description = "Without it, the command lists the copies and changes nothing.")
+        @Option(
+                names = "--accept-data-loss",
+                description = "Without it, the command lists the copies and changes nothing.")
         boolean acceptsDataLoss;
 
         @Override
         public CommandResult runCommand(Terminal terminal) throws Exception {
             checkArgument(groupId.isEmpty() == isForAllGroups, "Give either GROUP or --all");
             try (AdminClient admin = connection.openAdminClient()) {
-                Inventory inventory = fetchInventory(admin, connection.getTimeout(), copy -> isForAllGroups || copy.getGroupId().equals(groupId));
+                Inventory inventory = fetchInventory(
+                        admin,
+                        connection.getTimeout(),
+                        copy -> isForAllGroups || copy.getGroupId().equals(groupId));
                 if (!acceptsDataLoss) {
-                    return createResult(inventory).withError(ExitStatus.FAILURE, new CommandError(
-                            "CONFIRMATION_REQUIRED",
-                            "These may be the only copies of acknowledged commits. Export them, and then repeat the command with --accept-data-loss"));
+                    return createResult(inventory)
+                            .withError(
+                                    ExitStatus.FAILURE,
+                                    new CommandError(
+                                            "CONFIRMATION_REQUIRED",
+                                            "These may be the only copies of acknowledged commits. Export them, and then repeat the command with --accept-data-loss"));
                 }
                 Map<String, List<SavedCopy>> copiesByAddress = new HashMap<>();
-                inventory.copiesByMember().forEach((member, copies) -> copiesByAddress.put(member.getAddress(), copies));
-                admin.callMembers(
+                inventory
+                        .copiesByMember()
+                        .forEach((member, copies) -> copiesByAddress.put(member.getAddress(), copies));
+                admin
+                        .callMembers(
                                 List.copyOf(inventory.copiesByMember().keySet()),
                                 address -> admin.callMethod(
                                         address,

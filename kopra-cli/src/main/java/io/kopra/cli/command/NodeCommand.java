@@ -216,7 +216,7 @@ public final class NodeCommand {
         @Override
         MembershipChange.Builder createChange(MembershipAdmin admin, View view) {
             checkRecoveryIsUnaffected(view, nodeName);
-ForkCommand.checkNoSavedCopies(view, nodeName);
+            ForkCommand.checkNoSavedCopies(view, nodeName);
             return MembershipChange.newBuilder().setDecommission(nodeName);
         }
     }
@@ -232,7 +232,7 @@ ForkCommand.checkNoSavedCopies(view, nodeName);
         @Override
         MembershipChange.Builder createChange(MembershipAdmin admin, View view) throws InterruptedException {
             checkRecoveryIsUnaffected(view, nodeName);
-ForkCommand.checkNoSavedCopies(view, nodeName);
+            ForkCommand.checkNoSavedCopies(view, nodeName);
             return MembershipChange.newBuilder()
                     .setReplace(Replacement.newBuilder()
                             .setNodeName(nodeName)

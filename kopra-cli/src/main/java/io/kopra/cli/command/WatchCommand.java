@@ -2,10 +2,8 @@ package io.kopra.cli.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.ImmutableMap;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonObject;
-import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
@@ -25,7 +23,6 @@ import io.kopra.cli.framework.Terminal;
 import io.kopra.cli.framework.Text;
 import io.kopra.client.AsyncKopraClient;
 import java.time.Duration;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -201,7 +198,7 @@ public final class WatchCommand implements KopraCommand {
     private JsonObject convertToJson(Change change) {
         JsonArray mutations = new JsonArray();
         for (Mutation mutation : change.getMutationsList()) {
-mutations.add(encoding.describeMutation(mutation));
+            mutations.add(encoding.describeMutation(mutation));
         }
         JsonObject json = new JsonObject();
         HistoryIdOption.addPosition(json, change.getPosition(), change.getHistoryId());

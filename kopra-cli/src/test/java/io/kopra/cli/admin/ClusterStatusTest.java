@@ -142,13 +142,22 @@ class ClusterStatusTest {
     }
 
     @Test
-void listsSavedCopiesAndRepairedDivergencesAsProblems() {
-ClusterStatus status = summarizeCluster(SHARD_MAP, Set.of(), node -> node.setSavedCopyCount(2).addDivergencesBuilder().setGroupId("alice").addRepairedSites("b"));
+    void listsSavedCopiesAndRepairedDivergencesAsProblems() {
+        ClusterStatus status = summarizeCluster(
+                SHARD_MAP,
+                Set.of(),
+                node -> node.setSavedCopyCount(2)
+                        .addDivergencesBuilder()
+                        .setGroupId("alice")
+                        .addRepairedSites("b"));
 
-assertThat(status.nodes().getLast().problems()).satisfiesExactly(problem -> assertThat(problem).contains("2 saved copies"), problem -> assertThat(problem).contains("group alice"));
-}
+        assertThat(status.nodes().getLast().problems())
+                .satisfiesExactly(
+                        problem -> assertThat(problem).contains("2 saved copies"),
+                        problem -> assertThat(problem).contains("group alice"));
+    }
 
-@Test
+    @Test
     void countsVotersPerShard() {
         ClusterStatus differentShards = summarizeCluster(SHARD_MAP, Set.of("a1", "b2"), _ -> {});
 

@@ -1,6 +1,5 @@
 package io.kopra.cli.campaign;
 
-import io.kopra.api.ProcedureRefusedException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -137,9 +137,9 @@ public final class LogPageApplier {
         for (PendingLog pending : page.logs) {
             replicas.withReplica(pending.log.getGroupId(), replica -> {
                 if (replica.conflictsWithEntries(pending.log.getFirstPosition(), pending.log.getEntriesList())) {
-    pending.lowestAppliedPosition = 0;
-    replicaLog.reportForkSuspicion(replica);
-} else if (isInEpoch(replica, page.slice)) {
+                    pending.lowestAppliedPosition = 0;
+                    replicaLog.reportForkSuspicion(replica);
+                } else if (isInEpoch(replica, page.slice)) {
                     learnEntries(replica, pending.log);
                 }
                 replica.addPin();

@@ -71,11 +71,11 @@ public final class Peer {
     }
 
     /** Like {@link #isResponsive}, and false while a new peer is only assumed to be. */
-public boolean isKnownResponsive() {
-return isResponsive && hasSentHeartbeat;
-}
+    public boolean isKnownResponsive() {
+        return isResponsive && hasSentHeartbeat;
+    }
 
-/** Returns whether no frame has arrived from the peer for the suspicion time. */
+    /** Returns whether no frame has arrived from the peer for the suspicion time. */
     public boolean isDisconnected() {
         return isDisconnected;
     }

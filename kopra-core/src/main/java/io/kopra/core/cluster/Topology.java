@@ -1,11 +1,11 @@
 package io.kopra.core.cluster;
 
-import io.kopra.core.model.ShardRecords;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import java.util.Arrays;
 import java.util.Collection;
@@ -219,15 +219,17 @@ public final class Topology {
     }
 
     /** Returns this node's shards in which a member joins in the place of a voter whose data is lost. */
-public List<Integer> listRebuildingShards() {
-    return IntStream.range(0, voterSets.length)
-            .filter(shard -> voterSets[shard] != null && shardMap.getShards(shard).getJoinsList().stream()
-                    .anyMatch(join -> join.getFormerMemberId() == ShardRecords.NO_MEMBER && !join.getIsVacant()))
-            .boxed()
-            .toList();
-}
+    public List<Integer> listRebuildingShards() {
+        return IntStream.range(0, voterSets.length)
+                .filter(shard -> voterSets[shard] != null
+                        && shardMap.getShards(shard).getJoinsList().stream()
+                                .anyMatch(join ->
+                                        join.getFormerMemberId() == ShardRecords.NO_MEMBER && !join.getIsVacant()))
+                .boxed()
+                .toList();
+    }
 
-/** Returns the distinct voter sets that include this node. */
+    /** Returns the distinct voter sets that include this node. */
     public List<VoterSet> listVoterSets() {
         return Arrays.stream(voterSets).filter(Objects::nonNull).distinct().toList();
     }

@@ -1,9 +1,9 @@
 package io.kopra.core.erasure;
 
-import io.kopra.core.fork.SavedCopies;
 import com.google.protobuf.ByteString;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.fork.SavedCopies;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Retention;
 import io.kopra.core.replica.ActiveGroups;
@@ -47,7 +47,7 @@ public final class ErasureBarrier {
     private final GroupMessenger groupMessenger;
     private final ReplicaCache replicas;
     private final Retention retention;
-private final SavedCopies savedCopies;
+    private final SavedCopies savedCopies;
     private final ActiveGroups<PendingGroup> pendingGroups = new ActiveGroups<>();
 
     /** The callers that wait for the next pass, since the running one may have visited a group before their deletions. */
@@ -64,13 +64,17 @@ private final SavedCopies savedCopies;
     private @Nullable String failure;
 
     public ErasureBarrier(
-            NodeRuntime runtime, GroupMessenger groupMessenger, ReplicaCache replicas, Retention retention, SavedCopies savedCopies) {
+            NodeRuntime runtime,
+            GroupMessenger groupMessenger,
+            ReplicaCache replicas,
+            Retention retention,
+            SavedCopies savedCopies) {
         this.runtime = runtime;
         this.topology = groupMessenger.localVoter().topology();
         this.groupMessenger = groupMessenger;
         this.replicas = replicas;
         this.retention = retention;
-this.savedCopies = savedCopies;
+        this.savedCopies = savedCopies;
     }
 
     /** Passes null, or the reason for a failure, to {@code onFinished} after a pass that starts after this call. */
@@ -119,7 +123,7 @@ this.savedCopies = savedCopies;
     private void finishPass() {
         pendingGroups.visitStates((replica, _) -> pendingGroups.removeState(replica));
         String reason = failure == null ? savedCopies.describeErasureBlocker() : failure;
-passCallers.forEach(caller -> caller.accept(reason));
+        passCallers.forEach(caller -> caller.accept(reason));
         passCallers = List.of();
     }
 

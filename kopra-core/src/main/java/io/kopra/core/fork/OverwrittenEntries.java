@@ -1,19 +1,20 @@
 package io.kopra.core.fork;
 
+import io.kopra.core.cluster.Peer;
+import io.kopra.core.cluster.Topology;
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.SiteSets;
+import io.kopra.core.proto.SavedCopyRecord;
+import io.kopra.core.replica.LocalVoter;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaLog;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import io.kopra.core.replica.LocalVoter;
 import java.util.Map;
-import io.kopra.core.runtime.NodeRuntime;
-import io.kopra.core.cluster.Peer;
-import io.kopra.core.replica.Replica;
-import io.kopra.core.replica.ReplicaLog;
-import io.kopra.core.proto.SavedCopyRecord;
 import java.util.Set;
-import io.kopra.core.model.SiteSets;
-import io.kopra.core.cluster.Topology;
-import io.kopra.core.cluster.VoterSet;
+
 /**
  * Saves the uncommitted entries that another ballot overwrites after this node has restarted or regained a majority. Normally no majority
  * has accepted them. But if a voter was rolled back meanwhile, their leader may have acknowledged them, and this tail may be the last copy.
@@ -39,11 +40,12 @@ public final class OverwrittenEntries {
 
     private List<Integer> rebuildingShards = List.of();
     private List<VoterSet> voterSets = List.of();
-private long inspectedMapVersion;
+    private long inspectedMapVersion;
     private long reconnectionWindowEndNanos;
     private long nextReviewNanos;
 
-    public OverwrittenEntries(NodeRuntime runtime, LocalVoter localVoter, ReplicaLog replicaLog, ReplicaSaver saver, SavedCopies copies) {
+    public OverwrittenEntries(
+            NodeRuntime runtime, LocalVoter localVoter, ReplicaLog replicaLog, ReplicaSaver saver, SavedCopies copies) {
         this.runtime = runtime;
         this.localVoter = localVoter;
         this.topology = localVoter.topology();
@@ -56,19 +58,22 @@ private long inspectedMapVersion;
 
     private void saveEntries(Replica replica, long firstPosition) {
         // This process has acknowledged nothing that it has not committed.
-        if (runtime.getNowNanos() < reconnectionWindowEndNanos && !localVoter.isOwnBallot(replica.getAcceptedBallot())) {
+        if (runtime.getNowNanos() < reconnectionWindowEndNanos
+                && !localVoter.isOwnBallot(replica.getAcceptedBallot())) {
             saver.saveTail(replica, firstPosition);
         }
     }
 
     public void runTick() {
-        
+
         if (inspectedMapVersion != topology.getShardMap().getVersion()) {
             inspectedMapVersion = topology.getShardMap().getVersion();
             rebuildingShards = topology.listRebuildingShards();
-voterSets = topology.listVoterSets();
-}
-if (!voterSets.stream().allMatch(VoterSet::hasResponsiveMajority)) { reconnectionWindowEndNanos = computeWindowEndNanos(); }
+            voterSets = topology.listVoterSets();
+        }
+        if (!voterSets.stream().allMatch(VoterSet::hasResponsiveMajority)) {
+            reconnectionWindowEndNanos = computeWindowEndNanos();
+        }
         rebuildingShards.forEach(shard -> rebuildWindowEndNanos.put(shard, computeWindowEndNanos()));
         if (runtime.getNowNanos() >= nextReviewNanos) {
             nextReviewNanos = runtime.getNowNanos() + runtime.intervals().leaseNanos();
@@ -82,7 +87,9 @@ if (!voterSets.stream().allMatch(VoterSet::hasResponsiveMajority)) { reconnectio
         for (SavedCopyRecord record : copies.listRecords(SavedCopyRecord.Stage.UNCONFIRMED)) {
             int shard = topology.computeShard(record.getCopy().getGroupId());
             if (runtime.getNowNanos() < rebuildWindowEndNanos.getOrDefault(shard, Long.MIN_VALUE)) {
-                copies.saveRecord(record.toBuilder().setStage(SavedCopyRecord.Stage.REPORTED).build());
+                copies.saveRecord(record.toBuilder()
+                        .setStage(SavedCopyRecord.Stage.REPORTED)
+                        .build());
             } else if (areAllMembersResponsive(shard)) {
                 confirmedCopyIds.add(record.getCopy().getCopyId());
                 if (previousIds.contains(record.getCopy().getCopyId())) {
@@ -95,10 +102,12 @@ if (!voterSets.stream().allMatch(VoterSet::hasResponsiveMajority)) { reconnectio
     /** A shard moves away only while all its voters run. */
     private boolean areAllMembersResponsive(int shard) {
         VoterSet voters = topology.findVoters(shard);
-        return voters == null || SiteSets.countSites(voters.selectMemberSites(Peer::isKnownResponsive)) == voters.getSiteCount();
+        return voters == null
+                || SiteSets.countSites(voters.selectMemberSites(Peer::isKnownResponsive)) == voters.getSiteCount();
     }
 
     private long computeWindowEndNanos() {
-        return runtime.getNowNanos() + REPAIR_WINDOW_LEASES * runtime.intervals().leaseNanos();
+        return runtime.getNowNanos()
+                + REPAIR_WINDOW_LEASES * runtime.intervals().leaseNanos();
     }
 }

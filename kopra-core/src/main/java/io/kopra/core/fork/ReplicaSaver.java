@@ -1,28 +1,29 @@
 package io.kopra.core.fork;
 
-import io.kopra.core.replica.ActiveGroups;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import io.kopra.core.replica.BatchWriter;
-import java.util.function.BooleanSupplier;
 import com.google.protobuf.ByteString;
+import io.kopra.api.Limits;
+import io.kopra.api.proto.Row;
+import io.kopra.api.proto.SavedCopy;
+import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupState;
-import io.kopra.api.Limits;
-import java.util.List;
-import io.kopra.core.replica.LocalVoter;
-import io.kopra.core.runtime.NodeRuntime;
-import org.jspecify.annotations.Nullable;
-import io.kopra.core.replica.Replica;
-import io.kopra.core.replica.ReplicaCache;
-import io.kopra.api.proto.Row;
-import io.kopra.core.replica.RowScan;
-import io.kopra.api.proto.SavedCopy;
 import io.kopra.core.proto.SavedCopyRecord;
 import io.kopra.core.proto.SavedPage;
-import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.replica.ActiveGroups;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.LocalVoter;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.RowScan;
 import io.kopra.core.replica.StoredEntries;
+import io.kopra.core.runtime.NodeRuntime;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
 /** Copies a replica to {@link SavedCopies}, a page at a time: its rows, or a witness's retained entries, and then its tail. */
 public final class ReplicaSaver {
     /** Each save has one page on the heap. */
@@ -35,7 +36,12 @@ public final class ReplicaSaver {
     private final SavedCopies copies;
     private final ActiveGroups<Save> saves = new ActiveGroups<>();
 
-    public ReplicaSaver(NodeRuntime runtime, LocalVoter localVoter, BatchWriter batches, ReplicaCache replicas, SavedCopies copies) {
+    public ReplicaSaver(
+            NodeRuntime runtime,
+            LocalVoter localVoter,
+            BatchWriter batches,
+            ReplicaCache replicas,
+            SavedCopies copies) {
         this.runtime = runtime;
         this.localVoter = localVoter;
         this.batches = batches;
@@ -84,7 +90,9 @@ public final class ReplicaSaver {
             record.getCopyBuilder().setHasAllRows(replica.hasRows());
             state = replica.getState();
             commitPosition = replica.getCommitPosition();
-            rowScan = replica.hasRows() ? new RowScan(runtime.environment().workers(), replicas.openRowView(replica)) : null;
+            rowScan = replica.hasRows()
+                    ? new RowScan(runtime.environment().workers(), replicas.openRowView(replica))
+                    : null;
             storedEntries = replica.getStoredEntries();
             nextPosition = (replica.hasRows() ? commitPosition : replica.getStablePosition()) + 1;
             firstHeapPosition = Math.max(nextPosition, replica.getFirstHeapPosition());
@@ -98,9 +106,12 @@ public final class ReplicaSaver {
                 rowScan.readPage(this::convertRows, entry -> addPage(commitPosition, List.of(entry)));
             } else if (nextPosition < firstHeapPosition) {
                 ByteString groupKey = replica.getGroupKey();
-                runtime.environment().workers().submitJob(
-                        () -> storedEntries.loadEntries(snapshot, groupKey, nextPosition, firstHeapPosition - 1, Limits.MAX_PAGE_BYTES),
-                        this::addEntries);
+                runtime.environment()
+                        .workers()
+                        .submitJob(
+                                () -> storedEntries.loadEntries(
+                                        snapshot, groupKey, nextPosition, firstHeapPosition - 1, Limits.MAX_PAGE_BYTES),
+                                this::addEntries);
             } else if (!heapEntries.isEmpty()) {
                 addEntries(pollPage(heapEntries));
             } else {
@@ -111,7 +122,10 @@ public final class ReplicaSaver {
         private Entry convertRows(List<Row> rows) {
             Effects.Builder effects = Effects.newBuilder();
             rows.forEach(row -> effects.addMutationsBuilder().setPut(row));
-            return Entry.newBuilder().setState(state).setEffects(effects.build().toByteString()).build();
+            return Entry.newBuilder()
+                    .setState(state)
+                    .setEffects(effects.build().toByteString())
+                    .build();
         }
 
         private void addEntries(List<Entry> entries) {
@@ -131,7 +145,8 @@ public final class ReplicaSaver {
                 rowScan.close();
             }
             if (isDiscarded && record.getCopy().getPageCount() > 0) {
-                copies.saveRecord(record.setStage(SavedCopyRecord.Stage.REPORTED).build());
+                copies.saveRecord(
+                        record.setStage(SavedCopyRecord.Stage.REPORTED).build());
             } else {
                 copies.deleteCopy(record.build());
             }

@@ -1,42 +1,43 @@
 package io.kopra.core.fork;
 
-import io.kopra.core.model.HiddenEntries;
-import java.util.ArrayList;
-import io.kopra.core.replica.BatchWriter;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
-import io.kopra.core.model.ClientPositions;
-import java.util.function.Consumer;
-import java.time.Duration;
-import io.kopra.core.proto.Effects;
-import io.kopra.core.proto.Entry;
-import io.kopra.api.proto.ErrorCode;
-import io.kopra.core.proto.GroupState;
 import io.kopra.api.KopraException;
-import java.util.List;
-import io.kopra.core.replica.LocalVoter;
-import java.util.Map;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Mutation;
-import java.util.NavigableMap;
-import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.api.proto.NodeStatus;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.kopra.api.proto.ReadSavedCopyRequest;
 import io.kopra.api.proto.ReadSavedCopyResponse;
-import io.kopra.core.replica.Replica;
-import io.kopra.core.replica.ReplicaCache;
-import io.kopra.core.transaction.RowSpace;
 import io.kopra.api.proto.SavedCopy;
+import io.kopra.api.proto.SavedWrite;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.Table;
+import io.kopra.core.model.ClientPositions;
+import io.kopra.core.model.HiddenEntries;
+import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.Effects;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.SavedCopyRecord;
 import io.kopra.core.proto.SavedPage;
-import io.kopra.api.proto.SavedWrite;
+import io.kopra.core.replica.BatchWriter;
+import io.kopra.core.replica.LocalVoter;
+import io.kopra.core.replica.Replica;
+import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.StoreKeys;
-import io.kopra.core.environment.StoreSnapshot;
-import io.kopra.core.model.StoredMessages;
-import java.util.stream.Stream;
-import com.google.common.collect.Streams;
-import io.kopra.core.environment.Table;
+import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.transaction.RowSpace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The rows and entries that this node has saved before it discarded them. They are in METADATA, so they outlive the move of
  * their shard. The heap holds each copy's record, and the store its pages.
@@ -72,26 +73,27 @@ public final class SavedCopies {
     public static List<SavedCopyRecord> readRecords(NodeRuntime runtime) {
         List<SavedCopyRecord> records = new ArrayList<>();
         try (StoreSnapshot snapshot = runtime.environment().storage().acquireSnapshot()) {
-snapshot.scanRange(
-                Table.METADATA,
-                StoreKeys.SAVED_COPIES,
-                StoreKeys.SAVED_COPIES.concat(StoreKeys.GROUP_END),
-                false,
-                (_, value) -> records.add(StoredMessages.parseMessage(SavedCopyRecord.parser(), value)));
+            snapshot.scanRange(
+                    Table.METADATA,
+                    StoreKeys.SAVED_COPIES,
+                    StoreKeys.SAVED_COPIES.concat(StoreKeys.GROUP_END),
+                    false,
+                    (_, value) -> records.add(StoredMessages.parseMessage(SavedCopyRecord.parser(), value)));
         }
-return records;
+        return records;
     }
 
     /** Returns the record of an incomplete copy that ends at the last position of {@code replica}. */
     SavedCopyRecord.Builder startCopy(Replica replica, SavedCopy.Cause cause) {
         GroupState state = replica.getStateAt(replica.getLastPosition());
-        SavedCopyRecord.Builder record =
-                SavedCopyRecord.newBuilder().setDeletionPosition(replica.getState().getLastDeletion().getPosition());
+        SavedCopyRecord.Builder record = SavedCopyRecord.newBuilder()
+                .setDeletionPosition(replica.getState().getLastDeletion().getPosition());
         record.getCopyBuilder()
                 .setCopyId(runtime.environment().random().nextLong(1, Long.MAX_VALUE))
                 .setGroupId(replica.getGroupId())
                 .setCause(cause)
-                .setPosition(ClientPositions.computePosition(replica.getLastPosition(), localVoter.getShardOffset(replica), state))
+                .setPosition(ClientPositions.computePosition(
+                        replica.getLastPosition(), localVoter.getShardOffset(replica), state))
                 .setHistoryId(HiddenEntries.getVisibleHistoryId(replica.getLastPosition(), state))
                 .setSavedMillis(runtime.environment().clock().getWallMillis());
         return record;
@@ -118,7 +120,9 @@ return records;
 
     /** {@code stage} is not {@code REPORTED}. */
     List<SavedCopyRecord> listRecords(SavedCopyRecord.Stage stage) {
-        return unreportedRecords.values().stream().filter(record -> record.getStage() == stage).toList();
+        return unreportedRecords.values().stream()
+                .filter(record -> record.getStage() == stage)
+                .toList();
     }
 
     void deleteCopy(SavedCopyRecord record) {
@@ -136,7 +140,11 @@ return records;
 
     /** Deletes the reported copies among {@code copyIds}. */
     public void deleteCopies(List<Long> copyIds) {
-        copyIds.stream().map(reportedRecords::get).filter(Objects::nonNull).toList().forEach(this::deleteCopy);
+        copyIds.stream()
+                .map(reportedRecords::get)
+                .filter(Objects::nonNull)
+                .toList()
+                .forEach(this::deleteCopy);
     }
 
     public void fillStatus(NodeStatus.Builder status) {
@@ -149,7 +157,8 @@ return records;
     }
 
     private List<SavedCopy> listCopies(long afterCopyId, int limit) {
-        return Streams.stream(reportedRecords.tailMap(afterCopyId, false).values().iterator())
+        return Streams.stream(
+                        reportedRecords.tailMap(afterCopyId, false).values().iterator())
                 .limit(limit)
                 .map(SavedCopyRecord::getCopy)
                 .toList();
@@ -157,14 +166,18 @@ return records;
 
     /** Throws {@link KopraException} if this node has no such page. */
     public void readPage(ReadSavedCopyRequest request, Consumer<ReadSavedCopyResponse> onPage) {
-        SavedCopy copy = reportedRecords.getOrDefault(request.getCopyId(), SavedCopyRecord.getDefaultInstance()).getCopy();
+        SavedCopy copy = reportedRecords
+                .getOrDefault(request.getCopyId(), SavedCopyRecord.getDefaultInstance())
+                .getCopy();
         if (Integer.compareUnsigned(request.getPageIndex(), copy.getPageCount()) >= 0) {
             throw new KopraException(
                     ErrorCode.INVALID_REQUEST,
-                    "The node has no page %s of saved copy %016x".formatted(Integer.toUnsignedString(request.getPageIndex()), request.getCopyId()));
+                    "The node has no page %s of saved copy %016x"
+                            .formatted(Integer.toUnsignedString(request.getPageIndex()), request.getCopyId()));
         }
         ByteString key = createPageKey(request.getCopyId(), request.getPageIndex());
-        batches.runAfterWrite(() -> runtime.queryStore(snapshot -> decodePage(snapshot.getValue(Table.METADATA, key)), onPage));
+        batches.runAfterWrite(() ->
+                runtime.queryStore(snapshot -> decodePage(snapshot.getValue(Table.METADATA, key)), onPage));
     }
 
     private static ReadSavedCopyResponse decodePage(@Nullable ByteString encodedPage) {
@@ -176,8 +189,10 @@ return records;
         long logPosition = page.getFirstPosition();
         for (Entry entry : page.getEntriesList()) {
             SavedWrite.Builder write = response.addWritesBuilder()
-                    .setPosition(ClientPositions.computePosition(logPosition++, page.getShardOffset(), entry.getState()));
-            for (Mutation mutation : StoredMessages.parseMessage(Effects.parser(), entry.getEffects()).getMutationsList()) {
+                    .setPosition(
+                            ClientPositions.computePosition(logPosition++, page.getShardOffset(), entry.getState()));
+            for (Mutation mutation : StoredMessages.parseMessage(Effects.parser(), entry.getEffects())
+                    .getMutationsList()) {
                 if (RowSpace.getUserSpace(entry.getState()).containsMutation(mutation)) {
                     write.addMutations(RowSpace.decodeMutation(mutation));
                 } else {
@@ -193,11 +208,12 @@ return records;
         return Stream.concat(reportedRecords.values().stream(), unreportedRecords.values().stream())
                 .filter(record -> record.getCopy().getPageCount() > 0)
                 .findFirst()
-                .map(record -> "The node has saved discarded rows of group %s, %s".formatted(
-                        record.getCopy().getGroupId(),
-                        record.getStage() == SavedCopyRecord.Stage.REPORTED
-                                ? "which `kopra fork acknowledge` deletes"
-                                : "and has not yet decided whether they are from a fork"))
+                .map(record -> "The node has saved discarded rows of group %s, %s"
+                        .formatted(
+                                record.getCopy().getGroupId(),
+                                record.getStage() == SavedCopyRecord.Stage.REPORTED
+                                        ? "which `kopra fork acknowledge` deletes"
+                                        : "and has not yet decided whether they are from a fork"))
                 .orElse(null);
     }
 
@@ -212,11 +228,14 @@ return records;
         SavedCopy copy = record.getCopy();
         if (copy.getErasureMillis() == 0) {
             if (localVoter.topology().findVoters(localVoter.topology().computeShard(copy.getGroupId())) != null) {
-                replicas.withReplica(copy.getGroupId(), replica -> scheduleErasureIfDeleted(record, replica.getState()));
+                replicas.withReplica(
+                        copy.getGroupId(), replica -> scheduleErasureIfDeleted(record, replica.getState()));
             }
         } else if (runtime.environment().clock().getWallMillis() >= copy.getErasureMillis()) {
             deletePages(copy);
-            saveRecord(record.toBuilder().setCopy(copy.toBuilder().clearPageCount()).build());
+            saveRecord(record.toBuilder()
+                    .setCopy(copy.toBuilder().clearPageCount())
+                    .build());
         }
     }
 
@@ -224,14 +243,18 @@ return records;
         long deletionPosition = state.getLastDeletion().getPosition();
         boolean isDeleted = deletionPosition > record.getDeletionPosition()
                 || (state.getIsDeleted() && deletionPosition != record.getDeletionPosition());
-        if (isDeleted && record.equals(reportedRecords.get(record.getCopy().getCopyId()))) {
+        if (isDeleted
+                && Objects.equals(record, reportedRecords.get(record.getCopy().getCopyId()))) {
             long erasureMillis = runtime.environment().clock().getWallMillis() + RETENTION_AFTER_DELETION.toMillis();
-            saveRecord(record.toBuilder().setCopy(record.getCopy().toBuilder().setErasureMillis(erasureMillis)).build());
+            saveRecord(record.toBuilder()
+                    .setCopy(record.getCopy().toBuilder().setErasureMillis(erasureMillis))
+                    .build());
         }
     }
 
     private static ByteString createRecordKey(SavedCopyRecord record) {
-        return StoreKeys.SAVED_COPIES.concat(StoreKeys.encodeLong(record.getCopy().getCopyId()));
+        return StoreKeys.SAVED_COPIES.concat(
+                StoreKeys.encodeLong(record.getCopy().getCopyId()));
     }
 
     private static ByteString createPageKey(long copyId, int pageIndex) {

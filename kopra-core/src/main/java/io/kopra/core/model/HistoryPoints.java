@@ -1,11 +1,12 @@
 package io.kopra.core.model;
 
-import java.util.Comparator;
+import io.kopra.api.HistoryIds;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupState;
-import io.kopra.api.HistoryIds;
 import io.kopra.core.proto.HistoryPoint;
+import java.util.Comparator;
+
 /**
  * Decides whether two states of a group cannot be from one log (journal/fork-handling.md). It never reports a conflict within
  * one log. It misses one only across a gap of positions in which both sides have recorded the same outages.
@@ -43,13 +44,15 @@ public final class HistoryPoints {
         return hasRows || stablePosition < commitPosition;
     }
 
-    public static HistoryPoint createPoint(GroupState state, boolean hasRows, long stablePosition, long commitPosition) {
+    public static HistoryPoint createPoint(
+            GroupState state, boolean hasRows, long stablePosition, long commitPosition) {
         HistoryPoint.Builder point = startPoint(commitPosition, state).setHasRows(hasRows);
         return (isStateExact(hasRows, stablePosition, commitPosition) ? point : point.clearHistoryId()).build();
     }
 
     public static HistoryPoint createPoint(GroupHeader header) {
-        return createPoint(header.getState(), !header.getLacksRows(), header.getStablePosition(), header.getCommitPosition());
+        return createPoint(
+                header.getState(), !header.getLacksRows(), header.getStablePosition(), header.getCommitPosition());
     }
 
     public static HistoryPoint createPoint(long position, Entry entry) {

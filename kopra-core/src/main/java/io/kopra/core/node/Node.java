@@ -1,10 +1,9 @@
 package io.kopra.core.node;
 
-import io.kopra.api.proto.AcknowledgeForksRequest;
-import io.kopra.core.fork.SavedCopies;
 import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
 import io.kopra.api.RequestValidator;
+import io.kopra.api.proto.AcknowledgeForksRequest;
 import io.kopra.api.proto.DescribeReplicaRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ListGroupsRequest;
@@ -23,6 +22,7 @@ import io.kopra.core.coordinator.ShardShedding;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.Network;
 import io.kopra.core.erasure.ErasureBarrier;
+import io.kopra.core.fork.SavedCopies;
 import io.kopra.core.membership.BranchMonitor;
 import io.kopra.core.membership.startup.JoinRequester;
 import io.kopra.core.membership.startup.StartupCheck;
@@ -288,18 +288,18 @@ public final class Node implements CallHandler {
     }
 
     /** Throws {@link KopraException} if the node is not running. */
-public SavedCopies getSavedCopies() {
-    return getRunningNode().getRoles().savedCopies;
-}
+    public SavedCopies getSavedCopies() {
+        return getRunningNode().getRoles().savedCopies;
+    }
 
-/** Throws {@link KopraException} if the node is not running. */
-public void acknowledgeForks(AcknowledgeForksRequest request, Runnable onDurable) {
-    getSavedCopies().deleteCopies(request.getCopyIdsList());
-    getRunningNode().getRoles().scrubber.acknowledgeDivergences(request.getGroupId());
-    batches.runAfterSync(onDurable);
-}
+    /** Throws {@link KopraException} if the node is not running. */
+    public void acknowledgeForks(AcknowledgeForksRequest request, Runnable onDurable) {
+        getSavedCopies().deleteCopies(request.getCopyIdsList());
+        getRunningNode().getRoles().scrubber.acknowledgeDivergences(request.getGroupId());
+        batches.runAfterSync(onDurable);
+    }
 
-/** Returns the status, without the CPU time. */
+    /** Returns the status, without the CPU time. */
     public NodeStatus getStatus() {
         NodeStatus.Builder status = NodeStatus.newBuilder()
                 .setNodeName(runtime.settings().nodeName())

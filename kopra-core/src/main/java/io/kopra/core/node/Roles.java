@@ -1,10 +1,5 @@
 package io.kopra.core.node;
 
-import io.kopra.core.scrub.ChecksumResponder;
-import io.kopra.core.fork.ForkResolver;
-import io.kopra.core.fork.OverwrittenEntries;
-import io.kopra.core.fork.ReplicaSaver;
-import io.kopra.core.fork.SavedCopies;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.Response;
@@ -39,6 +34,10 @@ import io.kopra.core.coordinator.ShardShedding;
 import io.kopra.core.coordinator.Takeovers;
 import io.kopra.core.erasure.ErasureBarrier;
 import io.kopra.core.erasure.ErasureResponder;
+import io.kopra.core.fork.ForkResolver;
+import io.kopra.core.fork.OverwrittenEntries;
+import io.kopra.core.fork.ReplicaSaver;
+import io.kopra.core.fork.SavedCopies;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Acceptor;
 import io.kopra.core.paxos.BatchFollower;
@@ -71,6 +70,7 @@ import io.kopra.core.routing.CallTable;
 import io.kopra.core.routing.Forwarder;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.scrub.ChecksumResponder;
 import io.kopra.core.scrub.Scrubber;
 import io.kopra.core.scrub.UploadCollector;
 import io.kopra.core.scrub.ValueIndexer;
@@ -112,9 +112,9 @@ final class Roles {
     final BackgroundRepair backgroundRepair;
     final Scrubber scrubber;
     private final ValueIndexer valueIndexer;
-final SavedCopies savedCopies;
-private final ForkResolver forkResolver;
-private final OverwrittenEntries overwrittenEntries;
+    final SavedCopies savedCopies;
+    private final ForkResolver forkResolver;
+    private final OverwrittenEntries overwrittenEntries;
     final ErasureBarrier erasureBarrier;
     private final ErasureResponder erasureResponder;
     final BulkPacer bulkPacer;
@@ -264,8 +264,8 @@ private final OverwrittenEntries overwrittenEntries;
 
         valueIndexer = new ValueIndexer(runtime, localVoter, replicas, this::submitCall);
         savedCopies = new SavedCopies(runtime, localVoter, batches, replicas);
-ReplicaSaver saver = new ReplicaSaver(runtime, localVoter, batches, replicas, savedCopies);
-scrubber = new Scrubber(
+        ReplicaSaver saver = new ReplicaSaver(runtime, localVoter, batches, replicas, savedCopies);
+        scrubber = new Scrubber(
                 runtime,
                 topology,
                 localVoter,
@@ -275,9 +275,9 @@ scrubber = new Scrubber(
                 batches,
                 replicas,
                 new ChecksumResponder(runtime, groupMessenger, replicas, replicaLog, learner, saver),
-new UploadCollector(runtime, localVoter, replicas, valueIndexer, this::submitCall));
-forkResolver = new ForkResolver(runtime, groupMessenger, replicaLog, learner, saver, scrubber::recordFork);
-overwrittenEntries = new OverwrittenEntries(runtime, localVoter, replicaLog, saver, savedCopies);
+                new UploadCollector(runtime, localVoter, replicas, valueIndexer, this::submitCall));
+        forkResolver = new ForkResolver(runtime, groupMessenger, replicaLog, learner, saver, scrubber::recordFork);
+        overwrittenEntries = new OverwrittenEntries(runtime, localVoter, replicaLog, saver, savedCopies);
         erasureBarrier = new ErasureBarrier(runtime, groupMessenger, replicas, retention, savedCopies);
         erasureResponder = new ErasureResponder(runtime, groupMessenger, batches, learner, retention);
         beforeImageCollector = new BeforeImageCollector(runtime, localVoter, replicas, this::submitCall);
@@ -356,9 +356,9 @@ overwrittenEntries = new OverwrittenEntries(runtime, localVoter, replicaLog, sav
     /** Handles a message from the voter of {@code site}, who is in the same epoch as {@code voters}. */
     void handleGroupMessage(Replica replica, VoterSet voters, int site, ReplicaMessage message) {
         if (!forkResolver.admitMessage(replica, site, message)) {
-return;
-}
-switch (message) {
+            return;
+        }
+        switch (message) {
             case Accept accept -> acceptor.handleAccept(replica, accept);
             case Accepted accepted -> {
                 if (accepted.hasServedRead()) {
@@ -427,7 +427,7 @@ switch (message) {
             case ERASURE_QUERY -> erasureResponder.handleQuery(replica, voters, site, message.getErasureQuery());
             case ERASURE_REPLY -> erasureBarrier.handleReply(replica, site, message.getErasureReply());
             case SCRUB -> scrubber.handleMessage(replica, site, message.getScrub());
-case FORK, KIND_NOT_SET -> {}
+            case FORK, KIND_NOT_SET -> {}
         }
     }
 
@@ -511,9 +511,9 @@ case FORK, KIND_NOT_SET -> {}
         liveLatency.sampleWrites(localVoter.topology(), runtime.events(), runtime.getNowNanos());
         backgroundRepair.resumeWork();
         forkResolver.runTick();
-overwrittenEntries.runTick();
-savedCopies.runTick();
-scrubber.runTick();
+        overwrittenEntries.runTick();
+        savedCopies.runTick();
+        scrubber.runTick();
         erasureBarrier.runTick();
         erasureResponder.runTick();
         beforeImageCollector.runTick();

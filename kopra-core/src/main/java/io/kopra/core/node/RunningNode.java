@@ -1,11 +1,9 @@
 package io.kopra.core.node;
 
-import java.util.stream.IntStream;
 import com.google.common.collect.Lists;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.erasure.ValueIndexBarrier;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.MessageSender;
@@ -15,6 +13,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.Network;
+import io.kopra.core.erasure.ValueIndexBarrier;
 import io.kopra.core.membership.Membership;
 import io.kopra.core.membership.copy.HeaderCheckpoints;
 import io.kopra.core.membership.copy.Resync;
@@ -47,6 +46,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A node that is a member of a cluster and takes part in the protocol: frames in, frames and WAL batches out. */
@@ -373,8 +373,12 @@ final class RunningNode implements Membership.Host {
      */
     private boolean isForOwnRun(Frame frame) {
         long receiverRunId = frame.getReceiverRunId();
-        return receiverRunId == runId || receiverRunId == 0 || IntStream.range(1, nodeRecord.getRunsCount())
-.anyMatch(index -> nodeRecord.getRuns(index - 1).getRunId() == receiverRunId && frame.getReceiverSyncedSequence() <= nodeRecord.getRuns(index).getPreviousSequence());
+        return receiverRunId == runId
+                || receiverRunId == 0
+                || IntStream.range(1, nodeRecord.getRunsCount())
+                        .anyMatch(index -> nodeRecord.getRuns(index - 1).getRunId() == receiverRunId
+                                && frame.getReceiverSyncedSequence()
+                                        <= nodeRecord.getRuns(index).getPreviousSequence());
     }
 
     private void receiveHandshake(Frame frame, Handshake handshake) {

@@ -86,12 +86,12 @@ public final class Acceptor {
         if (rejectIfSuperseded(replica, ballot) || batches.isBacklogged()) {
             return;
         }
-if (isFromOtherHistory(replica, accept)) {
-    // The leader's next election exchanges the committed histories, which decides the fork.
-    replicaLog.logPromiseIfHigher(replica, localVoter.createBallot(ballot.getRound() + 1, 0));
-    var _ = rejectIfSuperseded(replica, ballot);
-    return;
-}
+        if (isFromOtherHistory(replica, accept)) {
+            // The leader's next election exchanges the committed histories, which decides the fork.
+            replicaLog.logPromiseIfHigher(replica, localVoter.createBallot(ballot.getRound() + 1, 0));
+            var _ = rejectIfSuperseded(replica, ballot);
+            return;
+        }
         skipStableEntries(replica, accept);
         // Within a ballot the log only grows. A new ballot replaces everything that is not committed.
         boolean isSameBallot = Ballots.isSame(ballot, replica.getAcceptedBallot());
@@ -143,17 +143,18 @@ if (isFromOtherHistory(replica, accept)) {
     }
 
     /** Unless a voter has lost votes, a ballot that is not superseded extends the committed entries, and its own earlier ones. */
-private static boolean isFromOtherHistory(Replica replica, Accept accept) {
-    boolean extendsTail = replica.hasTail()
-            && accept.firstPosition() == replica.getLastPosition() + 1
-            && !accept.entries().isEmpty()
-            && Ballots.isSame(accept.ballot(), replica.getAcceptedBallot());
-    return extendsTail
-            ? !replica.followsPosition(accept.entries().getFirst(), replica.getLastPosition()) && replica.checksForks()
-            : replica.conflictsWithEntries(accept.firstPosition(), accept.entries());
-}
+    private static boolean isFromOtherHistory(Replica replica, Accept accept) {
+        boolean extendsTail = replica.hasTail()
+                && accept.firstPosition() == replica.getLastPosition() + 1
+                && !accept.entries().isEmpty()
+                && Ballots.isSame(accept.ballot(), replica.getAcceptedBallot());
+        return extendsTail
+                ? !replica.followsPosition(accept.entries().getFirst(), replica.getLastPosition())
+                        && replica.checksForks()
+                : replica.conflictsWithEntries(accept.firstPosition(), accept.entries());
+    }
 
-/**
+    /**
      * Returns whether the heap has space for the entries of {@code accept}, however many leaders send some. The leader repeats a refused one.
      * The tails on the heap may wait for votes that other nodes refuse, so one accept in each settle interval may exceed the limit.
      */

@@ -222,10 +222,10 @@ public final class Elections {
                 ? replica.copyEntriesFrom(replica.getCommitPosition() + 1)
                 : extractTail(replica, highest);
         if (replica.conflictsWithEntries(replica.getCommitPosition() + 1, adoptedTail)) {
-    // Only after a fork is such a tail the highest. Its effects were computed from other rows.
-    adoptedTail = List.of();
-}
-runtime.events().countEvents(EventCounts.Event.ADOPTED_ENTRIES, adoptedTail.size());
+            // Only after a fork is such a tail the highest. Its effects were computed from other rows.
+            adoptedTail = List.of();
+        }
+        runtime.events().countEvents(EventCounts.Event.ADOPTED_ENTRIES, adoptedTail.size());
         replicator.startLeading(replica, voters, adoptedTail, election.expectsWrite);
         finishElection(replica);
     }

@@ -202,7 +202,8 @@ public final class Learner {
         ByteString groupKey = replica.getGroupKey();
         StoredEntries storedEntries = replica.getStoredEntries();
         long firstPosition = learn.getFirstPosition();
-        long lastPosition = Longs.min(lastStoredPosition, replica.getFirstHeapPosition() - 1, firstPosition + MAX_REPLY_ENTRIES - 1);
+        long lastPosition = Longs.min(
+                lastStoredPosition, replica.getFirstHeapPosition() - 1, firstPosition + MAX_REPLY_ENTRIES - 1);
         int maxBytes = getTargetBytes(fetch);
         replica.addPin();
         runtime.queryStore(

@@ -463,12 +463,14 @@ public final class Replicator {
     }
 
     public void handleAccepted(Replica replica, int site, Accepted accepted) {
-        if (accepted.position() > replica.getLastPosition() && Ballots.isSame(accepted.ballot(), replica.getAcceptedBallot()) && replica.checksForks()) {
-    // The voter has committed entries that this leader's election has missed, so its vote is not for this tail.
-    replicaLog.reportForkSuspicion(replica);
-    return;
-}
-// A receipt, or a vote that is not in the proposal's batch, takes the proposal out of that.
+        if (accepted.position() > replica.getLastPosition()
+                && Ballots.isSame(accepted.ballot(), replica.getAcceptedBallot())
+                && replica.checksForks()) {
+            // The voter has committed entries that this leader's election has missed, so its vote is not for this tail.
+            replicaLog.reportForkSuspicion(replica);
+            return;
+        }
+        // A receipt, or a vote that is not in the proposal's batch, takes the proposal out of that.
         boolean isForTail = accepted.position() > replica.getCommitPosition()
                 && Ballots.isSame(accepted.ballot(), replica.getPromisedBallot())
                 && localVoter.isLeading(replica);

@@ -60,9 +60,9 @@ public final class Retention {
     public boolean logProgress(Replica replica, long commitPosition, long stablePosition) {
         long newCommit = Math.clamp(commitPosition, replica.getCommitPosition(), replica.getLastPosition());
         if (newCommit > replica.getCommitPosition() && replica.hasConflictingTail()) {
-    newCommit = replica.getCommitPosition();
-}
-long newStable = Math.clamp(stablePosition, replica.getStablePosition(), newCommit);
+            newCommit = replica.getCommitPosition();
+        }
+        long newStable = Math.clamp(stablePosition, replica.getStablePosition(), newCommit);
         boolean isCommitAdvanced = newCommit > replica.getCommitPosition();
         if (isCommitAdvanced || newStable > replica.getStablePosition()) {
             replicaLog.logProgress(replica, newCommit, newStable);
@@ -149,10 +149,11 @@ long newStable = Math.clamp(stablePosition, replica.getStablePosition(), newComm
     public void queryAppliedIfDecidable(Replica replica, VoterSet voters, int readySites) {
         if (SiteSets.countSites(readySites & Placements.getRowSites(replica.getPlacement())) >= voters.getMajority()) {
             queryApplied(replica);
-        } else if ((readySites & replica.getState().getAbsentSites() & Placements.getRowSites(replica.getPlacement())) != 0) {
-// One full site has returned and another has failed, as when a rolled-back voter sets its data aside.
-replicaLog.reportForkSuspicion(replica);
-}
+        } else if ((readySites & replica.getState().getAbsentSites() & Placements.getRowSites(replica.getPlacement()))
+                != 0) {
+            // One full site has returned and another has failed, as when a rolled-back voter sets its data aside.
+            replicaLog.reportForkSuspicion(replica);
+        }
     }
 
     /** Asks the full replicas how far they have applied, if this replica retains committed entries. */

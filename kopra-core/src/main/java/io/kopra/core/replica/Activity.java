@@ -68,8 +68,8 @@ public final class Activity {
     /** By site, when a reader last reported a local read, or 0. */
     public long @Nullable [] lastLocalReadNanos;
 
-/** The sites whose history points had no conflict with this replica's, at {@link #comparedPosition}. */
-public int comparedSites;
+    /** The sites whose history points had no conflict with this replica's, at {@link #comparedPosition}. */
+    public int comparedSites;
 
-public long comparedPosition;
+    public long comparedPosition;
 }

@@ -1,18 +1,17 @@
 package io.kopra.core.replica;
 
-import io.kopra.api.HistoryIds;
-import io.kopra.core.proto.HistoryPoint;
-import io.kopra.core.model.HistoryPoints;
-import io.kopra.core.model.ShardRecords;
 import com.google.protobuf.ByteString;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.core.environment.CacheLines;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.HistoryChain;
+import io.kopra.core.model.HistoryPoints;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.Placements;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Effects;
@@ -21,6 +20,7 @@ import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.GroupRecordOrBuilder;
 import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.HistoryPoint;
 import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.Skip;
@@ -89,8 +89,8 @@ public final class Replica {
 
     long appliedEffectsCount;
 
-/** Since this object was created. A position that was captured before a reset is one of another log. */
-int resetCount;
+    /** Since this object was created. A position that was captured before a reset is one of another log. */
+    int resetCount;
 
     /** The size of the part of the tail that is on the heap, once a {@link RowOverlay} has decoded it. */
     long tailBytes;
@@ -148,74 +148,82 @@ int resetCount;
     /** Returns a message about this group, to which the caller adds the content. */
     public GroupMessage.Builder createMessage() {
         return GroupMessage.newBuilder().setGroupId(groupId).setHistoryPoint(createHistoryPoint());
-}
-
-public HistoryPoint createHistoryPoint() {
-    return HistoryPoints.createPoint(state, hasRows, stablePosition, commitPosition);
-}
-
-/** False for the system group, whose forks end by the comparison of shard maps. */
-public boolean checksForks() {
-    return !ShardRecords.isSystemGroup(groupId);
-}
-
-/** Returns whether {@code entries}, which start at {@code firstPosition}, cannot be in one log with the committed ones. */
-public boolean conflictsWithEntries(long firstPosition, List<Entry> entries) {
-    if (entries.isEmpty() || !HistoryPoints.isStateExact(hasRows, stablePosition, commitPosition)) {
-        return false;
     }
-    int index = Math.clamp(commitPosition + 1 - firstPosition, 0, entries.size() - 1);
-    boolean isConflict = firstPosition + index == commitPosition + 1
-            ? !followsPosition(entries.get(index), commitPosition)
-            : HistoryPoints.areInConflict(createHistoryPoint(), HistoryPoints.createPoint(firstPosition + index, entries.get(index)));
-    return isConflict && checksForks();
-}
 
-/** Returns whether the tail follows another entry than the last committed one. It must then be replaced, and never applied. */
-public boolean hasConflictingTail() {
-    return hasTail() && HistoryPoints.isStateExact(hasRows, stablePosition, commitPosition)
-            && !followsPosition(getEntry(commitPosition + 1), commitPosition) && checksForks();
-}
+    public HistoryPoint createHistoryPoint() {
+        return HistoryPoints.createPoint(state, hasRows, stablePosition, commitPosition);
+    }
 
-/** Returns whether {@code entry} may follow the state after {@code position}. Entries of data formats 1 to 6 follow any. */
-public boolean followsPosition(Entry entry, long position) {
-    return entry.getPreviousHistoryId() == HistoryChain.getHistoryId(position, getStateAt(position))
-            || entry.getPreviousHistoryId() == HistoryIds.NONE;
-}
+    /** False for the system group, whose forks end by the comparison of shard maps. */
+    public boolean checksForks() {
+        return !ShardRecords.isSystemGroup(groupId);
+    }
 
-/**
- * Returns the first position of the tail whose entry {@code entries} would replace by a different one, or 0.
- *
- * @param endsLog the log ends after {@code entries}
- */
-long findOverwrittenPosition(long firstPosition, List<Entry> entries, boolean endsLog) {
-    long position = firstPosition;
-    for (int index = 0; index < entries.size() && position <= lastPosition; index++, position++) {
-        if (entries.get(index).getState().getHistoryId() != getEntry(position).getState().getHistoryId()) {
-            return position;
+    /** Returns whether {@code entries}, which start at {@code firstPosition}, cannot be in one log with the committed ones. */
+    public boolean conflictsWithEntries(long firstPosition, List<Entry> entries) {
+        if (entries.isEmpty() || !HistoryPoints.isStateExact(hasRows, stablePosition, commitPosition)) {
+            return false;
         }
+        int index = Math.clamp(commitPosition + 1 - firstPosition, 0, entries.size() - 1);
+        boolean isConflict = firstPosition + index == commitPosition + 1
+                ? !followsPosition(entries.get(index), commitPosition)
+                : HistoryPoints.areInConflict(
+                        createHistoryPoint(), HistoryPoints.createPoint(firstPosition + index, entries.get(index)));
+        return isConflict && checksForks();
     }
-    return endsLog && position <= lastPosition ? position : 0;
-}
 
-private boolean isTailKnownThroughSkip(GroupRecord record) {
-    Skip skip = record.getSkip();
-    long skippedId = record.getLearnedEntriesCount() > 0 ? record.getLearnedEntries(0).getPreviousHistoryId() : skip.getState().getHistoryId();
-    return skip.getPosition() <= lastPosition && getEntry(skip.getPosition()).getState().getHistoryId() == skippedId;
-}
+    /** Returns whether the tail follows another entry than the last committed one. It must then be replaced, and never applied. */
+    public boolean hasConflictingTail() {
+        return hasTail()
+                && HistoryPoints.isStateExact(hasRows, stablePosition, commitPosition)
+                && !followsPosition(getEntry(commitPosition + 1), commitPosition)
+                && checksForks();
+    }
 
-/** Like {@link #findOverwrittenPosition(long, List, boolean)}. A skip counts unless it is known to pass the same entries. */
-long findOverwrittenPosition(GroupRecord record) {
-    Skip skip = record.getSkip();
-if (record.hasSkip() && !isTailKnownThroughSkip(record)) {
-return commitPosition + 1;
-}
-    long position = findOverwrittenPosition(Math.max(commitPosition, skip.getPosition()) + 1, record.getLearnedEntriesList(), false);
-    AcceptedEntries copied = record.getCopiedTail();
-    return position == 0 && record.hasCopiedTail()
-            ? findOverwrittenPosition(copied.getFirstPosition(), copied.getEntriesList(), true)
-            : position;
-}
+    /** Returns whether {@code entry} may follow the state after {@code position}. Entries of data formats 1 to 6 follow any. */
+    public boolean followsPosition(Entry entry, long position) {
+        return entry.getPreviousHistoryId() == HistoryChain.getHistoryId(position, getStateAt(position))
+                || entry.getPreviousHistoryId() == HistoryIds.NONE;
+    }
+
+    /**
+     * Returns the first position of the tail whose entry {@code entries} would replace by a different one, or 0.
+     *
+     * @param endsLog the log ends after {@code entries}
+     */
+    long findOverwrittenPosition(long firstPosition, List<Entry> entries, boolean endsLog) {
+        long position = firstPosition;
+        for (int index = 0; index < entries.size() && position <= lastPosition; index++, position++) {
+            if (entries.get(index).getState().getHistoryId()
+                    != getEntry(position).getState().getHistoryId()) {
+                return position;
+            }
+        }
+        return endsLog && position <= lastPosition ? position : 0;
+    }
+
+    private boolean isTailKnownThroughSkip(GroupRecord record) {
+        Skip skip = record.getSkip();
+        long skippedId = record.getLearnedEntriesCount() > 0
+                ? record.getLearnedEntries(0).getPreviousHistoryId()
+                : skip.getState().getHistoryId();
+        return skip.getPosition() <= lastPosition
+                && getEntry(skip.getPosition()).getState().getHistoryId() == skippedId;
+    }
+
+    /** Like {@link #findOverwrittenPosition(long, List, boolean)}. A skip counts unless it is known to pass the same entries. */
+    long findOverwrittenPosition(GroupRecord record) {
+        Skip skip = record.getSkip();
+        if (record.hasSkip() && !isTailKnownThroughSkip(record)) {
+            return commitPosition + 1;
+        }
+        long position = findOverwrittenPosition(
+                Math.max(commitPosition, skip.getPosition()) + 1, record.getLearnedEntriesList(), false);
+        AcceptedEntries copied = record.getCopiedTail();
+        return position == 0 && record.hasCopiedTail()
+                ? findOverwrittenPosition(copied.getFirstPosition(), copied.getEntriesList(), true)
+                : position;
+    }
 
     public int getShard() {
         return shard;
@@ -526,9 +534,9 @@ return commitPosition + 1;
     /** Every change to the durable state is the effect of a record, which recovery repeats with this method. */
     void applyRecord(GroupRecord record, Effector effector) {
         if (record.hasReset()) {
-resetLog(record.getReset(), effector);
-}
-if (record.hasPromisedBallot()) {
+            resetLog(record.getReset(), effector);
+        }
+        if (record.hasPromisedBallot()) {
             raisePromise(record.getPromisedBallot());
         }
         if (record.getDropsRows()) {
@@ -707,21 +715,21 @@ if (record.hasPromisedBallot()) {
     }
 
     private void resetLog(Skip reset, Effector effector) {
-    effector.applyEffects(this, DELETE_ALL_ROWS);
-    lastPosition = reset.getPosition();
-    commitPosition = lastPosition;
-    stablePosition = lastPosition;
-    hasRows = lastPosition == 0;
-    mayHavePartialRows = false;
-    setState(hasRows ? GroupState.getDefaultInstance() : reset.getState());
-    acceptedBallot = Ballots.NONE;
-    mark = null;
-    historyOffset = 0;
-    heapEntries = null;
-    tailBytes = 0;
-    storedValidEnd = Math.min(storedValidEnd, lastPosition);
-    resetCount++;
-}
+        effector.applyEffects(this, DELETE_ALL_ROWS);
+        lastPosition = reset.getPosition();
+        commitPosition = lastPosition;
+        stablePosition = lastPosition;
+        hasRows = lastPosition == 0;
+        mayHavePartialRows = false;
+        setState(hasRows ? GroupState.getDefaultInstance() : reset.getState());
+        acceptedBallot = Ballots.NONE;
+        mark = null;
+        historyOffset = 0;
+        heapEntries = null;
+        tailBytes = 0;
+        storedValidEnd = Math.min(storedValidEnd, lastPosition);
+        resetCount++;
+    }
 
     private void skipEntries(Skip skip, boolean installsState) {
         if (skip.getPosition() <= commitPosition || (hasRows && commitPosition > 0 && !installsState)) {

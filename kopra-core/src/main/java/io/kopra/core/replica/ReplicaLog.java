@@ -1,12 +1,10 @@
 package io.kopra.core.replica;
 
-import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
-import io.kopra.core.model.SiteSets;
 import com.google.protobuf.ByteString;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupRecord;
@@ -22,7 +20,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 
 /** Changes the durable state of replicas: applies each record, and appends it and its effects to the open batch. */
@@ -41,8 +41,8 @@ public final class ReplicaLog {
     private final List<CommitListener> commitListeners = new ArrayList<>();
     private final Replica.Effector effector = new LiveEffector();
     private final long[] behindCounts;
-private ObjLongConsumer<Replica> overwriteListener = (_, _) -> {};
-private Consumer<Replica> forkSuspicionListener = _ -> {};
+    private ObjLongConsumer<Replica> overwriteListener = (_, _) -> {};
+    private Consumer<Replica> forkSuspicionListener = _ -> {};
 
     /** By group id, when the group fell behind, for a bounded number of those that are behind. */
     private final Map<String, Long> behindSinceNanos = new HashMap<>();
@@ -68,37 +68,37 @@ private Consumer<Replica> forkSuspicionListener = _ -> {};
     }
 
     /** {@code listener} gets the first position of the tail that a record is about to replace by another entry, or to truncate. */
-public void setOverwriteListener(ObjLongConsumer<Replica> listener) {
-    overwriteListener = listener;
-}
-
-public void setForkSuspicionListener(Consumer<Replica> listener) {
-    forkSuspicionListener = listener;
-}
-
-/** Has the replica's history compared with those of the other voters. */
-public void reportForkSuspicion(Replica replica) {
-    if (replica.checksForks()) {
-        forkSuspicionListener.accept(replica);
+    public void setOverwriteListener(ObjLongConsumer<Replica> listener) {
+        overwriteListener = listener;
     }
-}
 
-/** A tail that does not follow the committed entries was reported when its predecessor was replaced. */
-private void reportOverwrite(Replica replica, long position) {
-    
-    if (position > 0 && replica.checksForks() && !replica.hasConflictingTail()) {
-        overwriteListener.accept(replica, position);
+    public void setForkSuspicionListener(Consumer<Replica> listener) {
+        forkSuspicionListener = listener;
     }
-}
 
-private void applyRecord(Replica replica, GroupRecord record) {
-    if (replica.hasTail()) {
-        reportOverwrite(replica, replica.findOverwrittenPosition(record));
+    /** Has the replica's history compared with those of the other voters. */
+    public void reportForkSuspicion(Replica replica) {
+        if (replica.checksForks()) {
+            forkSuspicionListener.accept(replica);
+        }
     }
-    replica.applyRecord(record,effector);
-}
 
-public void addCommitListener(CommitListener listener) {
+    /** A tail that does not follow the committed entries was reported when its predecessor was replaced. */
+    private void reportOverwrite(Replica replica, long position) {
+
+        if (position > 0 && replica.checksForks() && !replica.hasConflictingTail()) {
+            overwriteListener.accept(replica, position);
+        }
+    }
+
+    private void applyRecord(Replica replica, GroupRecord record) {
+        if (replica.hasTail()) {
+            reportOverwrite(replica, replica.findOverwrittenPosition(record));
+        }
+        replica.applyRecord(record, effector);
+    }
+
+    public void addCommitListener(CommitListener listener) {
         commitListeners.add(listener);
     }
 
@@ -118,10 +118,10 @@ public void addCommitListener(CommitListener listener) {
     /** Applies {@code record} to the replica, and appends it to the open batch. */
     public void logRecord(Replica replica, GroupRecord.Builder record) {
         if (contradictsOwnLeadership(replica, record)) {
-    Ballot ballot = replica.getPromisedBallot();
-    record.setPromisedBallot(ballot.toBuilder().setRound(ballot.getRound() + 1));
-}
-long supersededPosition = replica.findSupersededPosition(record);
+            Ballot ballot = replica.getPromisedBallot();
+            record.setPromisedBallot(ballot.toBuilder().setRound(ballot.getRound() + 1));
+        }
+        long supersededPosition = replica.findSupersededPosition(record);
         if (supersededPosition > 0) {
             // An empty copied tail ends the log before that position, and is no vote.
             record.getCopiedTailBuilder().setBallot(replica.getAcceptedBallot()).setFirstPosition(supersededPosition);
@@ -135,19 +135,19 @@ long supersededPosition = replica.findSupersededPosition(record);
     }
 
     /**
- * Returns whether a leader learns entries that its log lacks, and no higher ballot. Its election has then missed them because
- * a voter had lost them. It must stop leading, or it would acknowledge its own writes for their positions.
- */
-private boolean contradictsOwnLeadership(Replica replica, GroupRecord.Builder record) {
-    return record.getLearnedEntriesCount() > 0
-            && replica.getPromisedBallot().getMemberId() == topology.getMemberId()
-            && Ballots.isSame(replica.getPromisedBallot(), replica.getAcceptedBallot())
-            && !Ballots.isHigher(record.getPromisedBallot(), replica.getPromisedBallot())
-            && (replica.getCommitPosition() + record.getLearnedEntriesCount() > replica.getLastPosition()
-                    || replica.findOverwrittenPosition(record.build()) > 0);
-}
+     * Returns whether a leader learns entries that its log lacks, and no higher ballot. Its election has then missed them because
+     * a voter had lost them. It must stop leading, or it would acknowledge its own writes for their positions.
+     */
+    private boolean contradictsOwnLeadership(Replica replica, GroupRecord.Builder record) {
+        return record.getLearnedEntriesCount() > 0
+                && replica.getPromisedBallot().getMemberId() == topology.getMemberId()
+                && Ballots.isSame(replica.getPromisedBallot(), replica.getAcceptedBallot())
+                && !Ballots.isHigher(record.getPromisedBallot(), replica.getPromisedBallot())
+                && (replica.getCommitPosition() + record.getLearnedEntriesCount() > replica.getLastPosition()
+                        || replica.findOverwrittenPosition(record.build()) > 0);
+    }
 
-/** Like {@link #logRecord} for each record of {@code chunk}. The WAL gets the compressed frame. */
+    /** Like {@link #logRecord} for each record of {@code chunk}. The WAL gets the compressed frame. */
     public void logTransfer(TransferChunk chunk, Function<String, Replica> replicaFinder) {
         RecordCodec.writeTransfer(batches.startRecord(), chunk.frame());
         batches.countExpandedBytes(Math.max(0, chunk.sizeBytes() - chunk.frame().size()));
@@ -164,7 +164,7 @@ private boolean contradictsOwnLeadership(Replica replica, GroupRecord.Builder re
     public void logAccept(Replica replica, Ballot ballot, long firstPosition, List<Entry> entries) {
         int previousKinds = replica.getWorkKinds();
         reportOverwrite(replica, replica.findOverwrittenPosition(firstPosition, entries, true));
-replica.applyAccept(ballot, firstPosition, entries);
+        replica.applyAccept(ballot, firstPosition, entries);
         batches.countEntries(replica, entries.size());
         RecordCodec.writeAccept(batches.startRecord(), replica.getGroupId(), ballot, firstPosition, entries);
         finishRecord(replica, previousKinds);
@@ -174,7 +174,7 @@ replica.applyAccept(ballot, firstPosition, entries);
     public void logAccept(Replica replica, Accept accept) {
         int previousKinds = replica.getWorkKinds();
         reportOverwrite(replica, replica.findOverwrittenPosition(accept.firstPosition(), accept.entries(), true));
-replica.applyAccept(accept.ballot(), accept.firstPosition(), accept.entries());
+        replica.applyAccept(accept.ballot(), accept.firstPosition(), accept.entries());
         batches.countEntries(replica, accept.entries().size());
         batches.startRecord().appendFields(accept.walRecord());
         finishRecord(replica, previousKinds);
@@ -201,14 +201,15 @@ replica.applyAccept(accept.ballot(), accept.firstPosition(), accept.entries());
     }
 
     /** Handles an accept from a peer's change list. It may be from a fork if its leader has also missed this replica's last entry. */
-public void logListedAccept(Replica replica, LogId accept) {
-    logMarkIfBehind(replica, accept);
-    if (SiteSets.contains(replica.getState().getAbsentSites(), accept.getBallot().getSite())) {
-        reportForkSuspicion(replica);
+    public void logListedAccept(Replica replica, LogId accept) {
+        logMarkIfBehind(replica, accept);
+        if (SiteSets.contains(
+                replica.getState().getAbsentSites(), accept.getBallot().getSite())) {
+            reportForkSuspicion(replica);
+        }
     }
-}
 
-/** Marks the replica if it cannot account for {@code accept}. */
+    /** Marks the replica if it cannot account for {@code accept}. */
     public void logMarkIfBehind(Replica replica, LogId accept) {
         LogId mark = replica.getMark();
         if (!replica.accountsFor(accept.getBallot(), accept.getPosition())

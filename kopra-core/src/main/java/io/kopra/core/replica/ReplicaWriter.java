@@ -110,11 +110,11 @@ final class ReplicaWriter {
         if (replica.heapEntries != null) {
             long storedCommitPosition = replica.commitPosition;
             int resetCount = replica.resetCount;
-batches.runAfterWrite(() -> {
-if (replica.resetCount == resetCount) {
-replica.dropHeapEntries(storedCommitPosition);
-}
-});
+            batches.runAfterWrite(() -> {
+                if (replica.resetCount == resetCount) {
+                    replica.dropHeapEntries(storedCommitPosition);
+                }
+            });
         }
     }
 

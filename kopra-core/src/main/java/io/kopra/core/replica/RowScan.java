@@ -6,8 +6,6 @@ import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.environment.Workers;
-import io.kopra.core.replica.RowView;
-import io.kopra.core.replica.StoreKeys;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -24,12 +24,12 @@ public final class StoreKeys {
     public static final ByteString SCRUB_RECORD = ByteString.copyFromUtf8("v");
 
     /** Before the id of a saved copy: its record. */
-public static final ByteString SAVED_COPIES = ByteString.copyFromUtf8("k");
+    public static final ByteString SAVED_COPIES = ByteString.copyFromUtf8("k");
 
-/** Before the id of a saved copy and an index: a page of it. */
-public static final ByteString SAVED_PAGES = ByteString.copyFromUtf8("p");
+    /** Before the id of a saved copy and an index: a page of it. */
+    public static final ByteString SAVED_PAGES = ByteString.copyFromUtf8("p");
 
-/** Before a shard's index: the join epoch of this node's last complete copy of the shard. */
+    /** Before a shard's index: the join epoch of this node's last complete copy of the shard. */
     public static final ByteString COPIED_JOIN_EPOCHS = ByteString.copyFromUtf8("j");
 
     /** Before a shard's index: the WAL batch that last deleted the shard's replicas. */

@@ -53,8 +53,8 @@ public final class EventCounts {
         /** Comparisons that timed out, or lacked the checksum of a live full replica again. */
         SKIPPED_SCRUBS,
         DIVERGED_GROUPS,
-/** Messages that were dropped because their sender is on another side of a fork. */
-HISTORY_CONFLICTS,
+        /** Messages that were dropped because their sender is on another side of a fork. */
+        HISTORY_CONFLICTS,
         LOADED_REPLICAS,
         WRITTEN_HEADERS,
         WAL_BATCHES,

@@ -1,9 +1,8 @@
 package io.kopra.core.scrub;
 
-import io.kopra.core.fork.ReplicaSaver;
-import io.kopra.core.replica.RowScan;
-import io.kopra.api.proto.SavedCopy;
 import io.kopra.api.proto.Row;
+import io.kopra.api.proto.SavedCopy;
+import io.kopra.core.fork.ReplicaSaver;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Learner;
@@ -14,6 +13,7 @@ import io.kopra.core.replica.GroupMessenger;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.ReplicaLog;
+import io.kopra.core.replica.RowScan;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,7 +33,7 @@ public final class ChecksumResponder {
     private final ReplicaCache replicas;
     private final ReplicaLog replicaLog;
     private final Learner learner;
-private final ReplicaSaver saver;
+    private final ReplicaSaver saver;
     private final ActiveGroups<Query> waitingQueries = new ActiveGroups<>();
 
     /** A rejection counts once, and only for a checksum from this process, so a late one cannot discard repaired rows. */
@@ -44,13 +44,14 @@ private final ReplicaSaver saver;
             GroupMessenger groupMessenger,
             ReplicaCache replicas,
             ReplicaLog replicaLog,
-            Learner learner, ReplicaSaver saver) {
+            Learner learner,
+            ReplicaSaver saver) {
         this.runtime = runtime;
         this.groupMessenger = groupMessenger;
         this.replicas = replicas;
         this.replicaLog = replicaLog;
         this.learner = learner;
-this.saver = saver;
+        this.saver = saver;
         replicaLog.addCommitListener((replica, _) -> {
             Query query = waitingQueries.findState(replica);
             if (query != null && replica.getCommitPosition() >= query.position()) {
@@ -140,28 +141,29 @@ this.saver = saver;
                 replica.createMessage().setScrub(reply).build());
     }
 
-/** Saves the rows, and then discards them. The background repair copies them, if this is a row site of the kept placement. */
-void handleRejection(Replica replica, ScrubMessage rejection) {
-    if (answers.remove(new Answer(replica.getGroupId(), rejection.getPosition())) && replica.hasRows()) {
-        // After a refusal, the asker's next comparison repeats the rejection.
-        var _ = saver.tryStartSave(replica, SavedCopy.Cause.DIFFERENT_ROWS, () -> tryDiscardRows(replica, rejection));
+    /** Saves the rows, and then discards them. The background repair copies them, if this is a row site of the kept placement. */
+    void handleRejection(Replica replica, ScrubMessage rejection) {
+        if (answers.remove(new Answer(replica.getGroupId(), rejection.getPosition())) && replica.hasRows()) {
+            // After a refusal, the asker's next comparison repeats the rejection.
+            var _ = saver.tryStartSave(
+                    replica, SavedCopy.Cause.DIFFERENT_ROWS, () -> tryDiscardRows(replica, rejection));
+        }
     }
-}
 
-private boolean tryDiscardRows(Replica replica, ScrubMessage rejection) {
-    if (!replica.hasRows()) {
-        return true;
+    private boolean tryDiscardRows(Replica replica, ScrubMessage rejection) {
+        if (!replica.hasRows()) {
+            return true;
+        }
+        // A checksum that was computed during the save is of the discarded rows.
+        answers.removeIf(answer -> answer.groupId().equals(replica.getGroupId()));
+        if (isLogEndCommittedAt(replica, rejection.getPosition())) {
+            replaceState(replica, rejection, false);
+        } else if ((Placements.getRowSites(replica.getLatestPlacement()) & rejection.getKeptSites()) != 0) {
+            // Otherwise a later entry demotes every kept site, and these rows may become the last copy.
+            replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+        }
+        return !replica.hasRows();
     }
-    // A checksum that was computed during the save is of the discarded rows.
-    answers.removeIf(answer -> answer.groupId().equals(replica.getGroupId()));
-    if (isLogEndCommittedAt(replica, rejection.getPosition())) {
-        replaceState(replica, rejection, false);
-    } else if ((Placements.getRowSites(replica.getLatestPlacement()) & rejection.getKeptSites()) != 0) {
-        // Otherwise a later entry demotes every kept site, and these rows may become the last copy.
-        replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
-    }
-    return !replica.hasRows();
-}
 
     /** Takes the kept placement. A replica that copies rows is left alone, since it gets the state with them. */
     void handleCorrection(Replica replica, ScrubMessage correction) {

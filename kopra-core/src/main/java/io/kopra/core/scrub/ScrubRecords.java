@@ -1,6 +1,5 @@
 package io.kopra.core.scrub;
 
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Divergence;
 import io.kopra.core.environment.StoreSnapshot;
@@ -12,6 +11,7 @@ import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /** This node's durable {@link ScrubRecord}. */
 final class ScrubRecords {
@@ -62,14 +62,15 @@ final class ScrubRecords {
     /** A repaired one stays on record, because the discarded rows may have held acknowledged commits. */
     void removeUnrepairedDivergence(String groupId) {
         if (hasUnrepairedDivergence(groupId)) {
-removeDivergences(divergence -> isUnrepaired(divergence, groupId));
-}
-}
+            removeDivergences(divergence -> isUnrepaired(divergence, groupId));
+        }
+    }
 
-void removeDivergences(Predicate<Divergence> filter) {
-    List<Divergence> kept = record.getDivergencesList().stream().filter(filter.negate()).toList();
-    saveRecord(record.toBuilder().clearDivergences().addAllDivergences(kept));
-}
+    void removeDivergences(Predicate<Divergence> filter) {
+        List<Divergence> kept =
+                record.getDivergencesList().stream().filter(filter.negate()).toList();
+        saveRecord(record.toBuilder().clearDivergences().addAllDivergences(kept));
+    }
 
     private static boolean isUnrepaired(Divergence divergence, String groupId) {
         return divergence.getRepairedSitesCount() == 0

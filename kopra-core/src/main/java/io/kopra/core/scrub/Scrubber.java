@@ -6,9 +6,7 @@ import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.Placements;
-import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
-import io.kopra.core.paxos.Learner;
 import io.kopra.core.proto.FindingTransfer;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.Placement;
@@ -19,7 +17,6 @@ import io.kopra.core.replica.GroupMessenger;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
-import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.time.Duration;
@@ -30,7 +27,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,22 +148,28 @@ public final class Scrubber {
     }
 
     /** Records that this node rejects the history of {@code rejectedSite}, and compares the group until all replicas are equal. */
-public void recordFork(Replica replica, int rejectedSite) {
-    runtime.countEvent(EventCounts.Event.DIVERGED_GROUPS);
-    Divergence unrepaired = Divergence.newBuilder().setGroupId(replica.getGroupId()).setPosition(replica.getCommitPosition()).build();
-    records.addDivergence(unrepaired.toBuilder().addRepairedSites(topology.getSiteName(rejectedSite)).build());
-    records.addDivergence(unrepaired);
-    rechecks.addGroup(replica.getGroupId());
-    // The rejected site has dropped any query.
-    comparisons.removeState(replica);
-}
+    public void recordFork(Replica replica, int rejectedSite) {
+        runtime.countEvent(EventCounts.Event.DIVERGED_GROUPS);
+        Divergence unrepaired = Divergence.newBuilder()
+                .setGroupId(replica.getGroupId())
+                .setPosition(replica.getCommitPosition())
+                .build();
+        records.addDivergence(unrepaired.toBuilder()
+                .addRepairedSites(topology.getSiteName(rejectedSite))
+                .build());
+        records.addDivergence(unrepaired);
+        rechecks.addGroup(replica.getGroupId());
+        // The rejected site has dropped any query.
+        comparisons.removeState(replica);
+    }
 
-/** Removes the repaired divergences of {@code groupId}, or of all groups if it is empty. */
-public void acknowledgeDivergences(String groupId) {
-    records.removeDivergences(divergence -> divergence.getRepairedSitesCount() > 0 && (groupId.isEmpty() || divergence.getGroupId().equals(groupId)));
-}
+    /** Removes the repaired divergences of {@code groupId}, or of all groups if it is empty. */
+    public void acknowledgeDivergences(String groupId) {
+        records.removeDivergences(divergence -> divergence.getRepairedSitesCount() > 0
+                && (groupId.isEmpty() || divergence.getGroupId().equals(groupId)));
+    }
 
-public void handleFindingTransfer(int senderId, FindingTransfer transfer) {
+    public void handleFindingTransfer(int senderId, FindingTransfer transfer) {
         transfers.handleTransfer(senderId, transfer);
     }
 

@@ -1,14 +1,12 @@
 package io.kopra.core.write;
 
-import io.kopra.core.cluster.Peer;
-import io.kopra.core.model.HistoryPoints;
-import io.kopra.core.model.SiteSets;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
+import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Clock;
@@ -18,8 +16,10 @@ import io.kopra.core.execution.JobQueue;
 import io.kopra.core.execution.LargeWrites;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.HistoryChain;
+import io.kopra.core.model.HistoryPoints;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Elections;
 import io.kopra.core.paxos.PlacementPolicy;
 import io.kopra.core.paxos.Replicator;
@@ -418,8 +418,9 @@ public final class WritePipeline {
                 replica.getLastPosition(),
                 topology.getShardMap().getBackup());
         int presentSites = localVoter.getVoters(replica).selectMemberSites(Peer::isKnownResponsive);
-state = HistoryPoints.recordOutages(state, replica.getLastPosition() + 1, (SiteSets.of(topology.getSiteCount()) - 1) & ~presentSites);
-long generation = ShardRecords.getGeneration(topology.getShardMap().getShards(replica.getShard()));
+        state = HistoryPoints.recordOutages(
+                state, replica.getLastPosition() + 1, (SiteSets.of(topology.getSiteCount()) - 1) & ~presentSites);
+        long generation = ShardRecords.getGeneration(topology.getShardMap().getShards(replica.getShard()));
         return state.getPlacement().equals(placement) && state.getShardGeneration() == generation
                 ? state
                 : state.toBuilder()

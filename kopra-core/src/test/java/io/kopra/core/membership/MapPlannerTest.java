@@ -15,7 +15,6 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.MemberReport;
-import io.kopra.junit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -67,9 +67,11 @@ public final class NodeMonitor {
             }
         }
         if (newStatus.getSavedCopyCount() > status.getSavedCopyCount()) {
-LOGGER.severe("The node has discarded data that may be acknowledged commits; see `kopra fork list`: savedCopyCount=" + newStatus.getSavedCopyCount());
-}
-newStatus.getUnscrubbedGroupIdsList().stream()
+            LOGGER.severe(
+                    "The node has discarded data that may be acknowledged commits; see `kopra fork list`: savedCopyCount="
+                            + newStatus.getSavedCopyCount());
+        }
+        newStatus.getUnscrubbedGroupIdsList().stream()
                 .filter(groupId -> !status.getUnscrubbedGroupIdsList().contains(groupId))
                 .forEach(groupId -> LOGGER.warning(
                         "The scrubber has skipped a group, because a live full replica sent no checksum: groupId="

@@ -1,15 +1,11 @@
 package io.kopra.server.rpc;
 
-import io.kopra.api.proto.AcknowledgeForksRequest;
-import io.kopra.api.proto.AcknowledgeForksResponse;
-import io.kopra.api.proto.ListSavedCopiesRequest;
-import io.kopra.api.proto.ListSavedCopiesResponse;
-import io.kopra.api.proto.ReadSavedCopyRequest;
-import io.kopra.api.proto.ReadSavedCopyResponse;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.kopra.api.KopraException;
+import io.kopra.api.proto.AcknowledgeForksRequest;
+import io.kopra.api.proto.AcknowledgeForksResponse;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.BackupTaskResult;
@@ -23,11 +19,15 @@ import io.kopra.api.proto.GetStatusRequest;
 import io.kopra.api.proto.InitializeResponse;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ListGroupsResponse;
+import io.kopra.api.proto.ListSavedCopiesRequest;
+import io.kopra.api.proto.ListSavedCopiesResponse;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.PrepareErasureRequest;
 import io.kopra.api.proto.PrepareErasureResponse;
+import io.kopra.api.proto.ReadSavedCopyRequest;
+import io.kopra.api.proto.ReadSavedCopyResponse;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.ShardMap;
@@ -131,22 +131,30 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
     }
 
     @Override
-public void listSavedCopies(ListSavedCopiesRequest request, StreamObserver<ListSavedCopiesResponse> responses) {
-    runOnLoop(Priority.CLIENT, responses, onResult -> onResult.accept(ListSavedCopiesResponse.newBuilder()
-            .addAllCopies(node.getSavedCopies().listCopies(request.getAfterCopyId())).build()));
-}
+    public void listSavedCopies(ListSavedCopiesRequest request, StreamObserver<ListSavedCopiesResponse> responses) {
+        runOnLoop(
+                Priority.CLIENT,
+                responses,
+                onResult -> onResult.accept(ListSavedCopiesResponse.newBuilder()
+                        .addAllCopies(node.getSavedCopies().listCopies(request.getAfterCopyId()))
+                        .build()));
+    }
 
-@Override
-public void readSavedCopy(ReadSavedCopyRequest request, StreamObserver<ReadSavedCopyResponse> responses) {
-    runOnLoop(Priority.CLIENT, responses, onResult -> node.getSavedCopies().readPage(request, onResult));
-}
+    @Override
+    public void readSavedCopy(ReadSavedCopyRequest request, StreamObserver<ReadSavedCopyResponse> responses) {
+        runOnLoop(Priority.CLIENT, responses, onResult -> node.getSavedCopies().readPage(request, onResult));
+    }
 
-@Override
-public void acknowledgeForks(AcknowledgeForksRequest request, StreamObserver<AcknowledgeForksResponse> responses) {
-    runOnLoop(Priority.CONTROL, responses, onResult -> node.acknowledgeForks(request, () -> onResult.accept(AcknowledgeForksResponse.getDefaultInstance())));
-}
+    @Override
+    public void acknowledgeForks(AcknowledgeForksRequest request, StreamObserver<AcknowledgeForksResponse> responses) {
+        runOnLoop(
+                Priority.CONTROL,
+                responses,
+                onResult -> node.acknowledgeForks(
+                        request, () -> onResult.accept(AcknowledgeForksResponse.getDefaultInstance())));
+    }
 
-@Override
+    @Override
     public void prepareErasure(PrepareErasureRequest request, StreamObserver<PrepareErasureResponse> responses) {
         runOnLoop(
                 Priority.CONTROL,
@@ -174,11 +182,11 @@ public void acknowledgeForks(AcknowledgeForksRequest request, StreamObserver<Ack
                                 + " for deleted groups; repeat the command later");
             }
             // A peer's barrier may have made this node save a copy after its own barrier had ended.
-String blocker = node.getSavedCopies().describeErasureBlocker();
-if (blocker != null) {
-    throw new KopraException(ErrorCode.UNAVAILABLE, blocker);
-}
-CompletableFuture<?> _ = eraser.get().whenComplete((_, failure) -> {
+            String blocker = node.getSavedCopies().describeErasureBlocker();
+            if (blocker != null) {
+                throw new KopraException(ErrorCode.UNAVAILABLE, blocker);
+            }
+            CompletableFuture<?> _ = eraser.get().whenComplete((_, failure) -> {
                 if (failure == null) {
                     onResult.accept(EraseDeletedDataResponse.getDefaultInstance());
                 } else {

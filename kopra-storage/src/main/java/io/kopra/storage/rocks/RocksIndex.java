@@ -163,8 +163,8 @@ public final class RocksIndex implements IndexStore {
                 .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
             errorProbe.checkWritable();
             for (IndexTable table : List.of(IndexTable.ENTRIES, IndexTable.METADATA)) {
-database.compactRange(getTable(table).getColumnFamily(), null, null, compaction);
-}
+                database.compactRange(getTable(table).getColumnFamily(), null, null, compaction);
+            }
         } catch (RocksDBException e) {
             throw RocksFailures.translateFailure(e);
         }

@@ -1,6 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.api.proto.SavedCopy;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -21,6 +20,7 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Replacement;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.SavedCopy;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.model.NodeSettings.Timing;
@@ -382,7 +382,10 @@ class MembershipScenarioTest {
                 .extracting(Divergence::getRepairedSitesList)
                 .isEqualTo(List.of(ClusterSettings.Topology.formatSiteName(site)));
         assertThat(script.getCounter(site, "installed_snapshots")).isEqualTo(1);
-assertThat(script.getMachine(site).getStatus().getSavedCopiesList()).singleElement().extracting(SavedCopy::getCause, SavedCopy::getHasAllRows).containsExactly(SavedCopy.Cause.DIFFERENT_ROWS, true);
+        assertThat(script.getMachine(site).getStatus().getSavedCopiesList())
+                .singleElement()
+                .extracting(SavedCopy::getCause, SavedCopy::getHasAllRows)
+                .containsExactly(SavedCopy.Cause.DIFFERENT_ROWS, true);
         script.auditCluster();
     }
 

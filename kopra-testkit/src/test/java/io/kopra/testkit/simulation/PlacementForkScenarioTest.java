@@ -7,7 +7,6 @@ import static io.kopra.testkit.simulation.ScriptedCluster.D;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kopra.api.proto.Divergence;
 import io.kopra.api.proto.Member;
@@ -20,7 +19,6 @@ import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.NodeMessage;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,13 +83,14 @@ class PlacementForkScenarioTest {
         ScriptedCluster script = startCluster(Timing.DEFAULT, siteCount);
         forkGroup(script, firstSites, secondSites, 1, 1).run();
         script.addRule(transmission -> {
-            if (transmission.containsGroupMessage(GroupMessage.KindCase.SCRUB) || transmission.containsGroupMessage(GroupMessage.KindCase.FORK)) {
+            if (transmission.containsGroupMessage(GroupMessage.KindCase.SCRUB)
+                    || transmission.containsGroupMessage(GroupMessage.KindCase.FORK)) {
                 transmission.delayFrame(LEASE_NANOS / 2);
             }
         });
         script.runUntil(() -> script.sentMessages.stream()
-                .anyMatch(sent -> sent.body().groupId().equals(GROUP_ID)
-                        && sent.message().hasFork()));
+                .anyMatch(sent ->
+                        sent.body().groupId().equals(GROUP_ID) && sent.message().hasFork()));
 
         script.commitWrite(writingSite);
         script.runFor(40 * LEASE_NANOS);
@@ -105,8 +104,7 @@ class PlacementForkScenarioTest {
     void findingIsUnrepairedWhileRejectionsAreLost() {
         ScriptedCluster script = startCluster(Timing.DEFAULT, 5);
         Runnable heal = forkGroup(script, "acd", "bce", 1, 1);
-        Runnable deliverRejections =
-                script.dropMessages(PlacementForkScenarioTest::isRejection);
+        Runnable deliverRejections = script.dropMessages(PlacementForkScenarioTest::isRejection);
 
         heal.run();
         script.runFor(5 * LEASE_NANOS);
@@ -125,8 +123,7 @@ class PlacementForkScenarioTest {
     void forkOfThreeSitesEndsOrStaysAProblemWhileRejectionsAreLost() {
         ScriptedCluster script = startCluster(Timing.DEFAULT, 3);
         Runnable heal = forkGroup(script, "ac", "bc", 1, 1);
-        Runnable deliverRejections =
-                script.dropMessages(PlacementForkScenarioTest::isRejection);
+        Runnable deliverRejections = script.dropMessages(PlacementForkScenarioTest::isRejection);
 
         heal.run();
         script.runFor(5 * LEASE_NANOS);
@@ -148,8 +145,7 @@ class PlacementForkScenarioTest {
     void formerAskerClearsItsFindingOnceTheReplicasAreEqual(boolean isGroupBusy) {
         ScriptedCluster script = startCluster(Timing.DEFAULT, 5);
         Runnable heal = forkGroup(script, "acd", "bce", 1, 1);
-        Runnable deliverRejections =
-                script.dropMessages(PlacementForkScenarioTest::isRejection);
+        Runnable deliverRejections = script.dropMessages(PlacementForkScenarioTest::isRejection);
         heal.run();
         script.runFor(5 * LEASE_NANOS);
         script.awaitSettledMembers();
@@ -194,8 +190,7 @@ class PlacementForkScenarioTest {
         ScriptedCluster script = startCluster(
                 ScriptedCluster.createTiming(Timing.DEFAULT.replacementDelay(), Duration.ofNanos(5 * LEASE_NANOS)), 5);
         Runnable heal = forkGroup(script, "acd", "bce", 1, 1);
-        Runnable deliverRejections =
-                script.dropMessages(PlacementForkScenarioTest::isRejection);
+        Runnable deliverRejections = script.dropMessages(PlacementForkScenarioTest::isRejection);
         heal.run();
         script.runFor(5 * LEASE_NANOS);
         script.awaitSettledMembers();
@@ -227,8 +222,7 @@ class PlacementForkScenarioTest {
     void findingMovesWithItsShardDespiteLostMessagesAndRestarts() {
         ScriptedCluster script = startCluster(Timing.DEFAULT, 5);
         Runnable heal = forkGroup(script, "acd", "bce", 1, 1);
-        Runnable deliverRejections =
-                script.dropMessages(PlacementForkScenarioTest::isRejection);
+        Runnable deliverRejections = script.dropMessages(PlacementForkScenarioTest::isRejection);
         heal.run();
         script.runFor(5 * LEASE_NANOS);
         script.awaitSettledMembers();
@@ -330,8 +324,7 @@ class PlacementForkScenarioTest {
         script.runFor(8 * LEASE_NANOS);
 
         assertThat(script.getCounter(A, "scrubbed_groups")).isPositive();
-        assertThat(script.sentMessages)
-                .noneMatch(PlacementForkScenarioTest::isRejection);
+        assertThat(script.sentMessages).noneMatch(PlacementForkScenarioTest::isRejection);
         assertThat(listDivergences(script)).isEmpty();
         script.auditCluster();
     }
@@ -347,10 +340,11 @@ class PlacementForkScenarioTest {
     }
 
     private static boolean isRejection(ScriptedCluster.SentMessage sent) {
-return sent.message().getScrub().hasRejection() || sent.message().getFork().hasRejection();
-}
+        return sent.message().getScrub().hasRejection()
+                || sent.message().getFork().hasRejection();
+    }
 
-private static boolean hasUnrepairedFinding(ScriptedCluster script, int machineIndex) {
+    private static boolean hasUnrepairedFinding(ScriptedCluster script, int machineIndex) {
         return getStatus(script, machineIndex).getDivergencesList().stream()
                 .anyMatch(divergence -> divergence.getRepairedSitesCount() == 0);
     }

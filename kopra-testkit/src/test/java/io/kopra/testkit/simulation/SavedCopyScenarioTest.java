@@ -1,33 +1,34 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.api.proto.AcknowledgeForksRequest;
-import java.util.ArrayList;
-import com.google.protobuf.ByteString;
-import io.kopra.api.proto.CommitRequest;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.kopra.api.proto.DeleteGroup;
-import java.time.Duration;
-import io.kopra.api.proto.ErrorCode;
-import com.google.common.collect.Iterables;
-import java.util.List;
-import io.kopra.testkit.simulation.cluster.Machine;
-import io.kopra.api.proto.Member;
-import io.kopra.api.proto.MembershipChange;
-import java.util.Objects;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.kopra.api.proto.SavedCopy;
-import io.kopra.core.replica.StoreKeys;
-import io.kopra.core.environment.StoreSnapshot;
-import io.kopra.core.environment.Table;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.AcknowledgeForksRequest;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.DeleteGroup;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.SavedCopy;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.Table;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.testkit.simulation.cluster.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a replica discards after a fork is saved first, and reported until an operator acknowledges it. */
 class SavedCopyScenarioTest {
@@ -36,7 +37,18 @@ class SavedCopyScenarioTest {
 
     /** No request and no message of the scrubber helps. */
     @ParameterizedTest
-    @CsvSource({"ab, 1, 1", "ab, 1, 3", "ab, 3, 1", "ac, 1, 1", "ac, 1, 3", "ac, 3, 1", "cb, 1, 1", "cb, 1, 3", "cb, 3, 1", "abc, 1, 1"})
+    @CsvSource({
+        "ab, 1, 1",
+        "ab, 1, 3",
+        "ab, 3, 1",
+        "ac, 1, 1",
+        "ac, 1, 3",
+        "ac, 3, 1",
+        "cb, 1, 1",
+        "cb, 1, 3",
+        "cb, 3, 1",
+        "abc, 1, 1"
+    })
     void forkIsReportedWithinFourLeaseDurations(String fullSites, int firstCount, int secondCount) {
         Runnable heal = forkGroup(fullSites, firstCount, secondCount);
         Runnable _ = script.dropMessages(sent -> sent.message().hasScrub());
@@ -74,7 +86,8 @@ class SavedCopyScenarioTest {
         for (int stepCount = 0; stepCount < 60; stepCount++) {
             SavedCopyScenarioTest test = new SavedCopyScenarioTest();
             test.forkGroup("ab", 3, 2).run();
-            test.script.runUntil(() -> test.script.sentMessages.stream().anyMatch(sent -> sent.message().getFork().hasRejection()));
+            test.script.runUntil(() -> test.script.sentMessages.stream()
+                    .anyMatch(sent -> sent.message().getFork().hasRejection()));
             test.script.cutPowerAfterSteps(B, stepCount);
             test.script.runFor(10 * LEASE_NANOS);
             test.assertLostCommitsAreSaved();
@@ -83,14 +96,14 @@ class SavedCopyScenarioTest {
 
     /** C leads and acknowledges the write, and A never learns that it is committed. The other group's votes reveal the rollback. */
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void acknowledgedEntryInATailIsSavedBeforeItIsOverwritten(boolean awaitsSuspicion) {
-forked.awaitsSuspicion = awaitsSuspicion;
+    @ValueSource(booleans = {false, true})
+    void acknowledgedEntryInATailIsSavedBeforeItIsOverwritten(boolean awaitsSuspicion) {
+        forked.awaitsSuspicion = awaitsSuspicion;
         forked.commitPlacement(GROUP_ID, C, List.of(C, B));
         Runnable heal = forked.forkCluster(
                 () -> {
                     forked.commitPlacement("other", C, List.of(C, A));
-forked.submitWrite(GROUP_ID, C);
+                    forked.submitWrite(GROUP_ID, C);
                     script.runUntil(() -> !forked.commits.isEmpty());
                 },
                 () -> commitWrites(B, 2));
@@ -98,7 +111,9 @@ forked.submitWrite(GROUP_ID, C);
         heal.run();
         script.runFor(5 * LEASE_NANOS);
 
-        assertThat(forked.listReportedCopies()).extracting(SavedCopy::getCause).containsExactly(SavedCopy.Cause.OVERWRITTEN_ENTRIES);
+        assertThat(forked.listReportedCopies())
+                .extracting(SavedCopy::getCause)
+                .containsExactly(SavedCopy.Cause.OVERWRITTEN_ENTRIES);
         assertLostCommitsAreSaved();
     }
 
@@ -125,9 +140,14 @@ forked.submitWrite(GROUP_ID, C);
     void copyOutlivesAMoveAndARestartAndBlocksErasureUntilItIsAcknowledged() {
         SavedCopy copy = saveCopyAtB();
         Member newNode = script.cluster.addMachine(B).createMember();
-        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setAdd(newNode))).isNull();
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setAdd(newNode)))
+                .isNull();
         script.awaitSettledMembers();
-        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setDrain(script.getMachine(B).getName()))).isNull();
+        assertThat(script.changeMembership(
+                        A,
+                        MembershipChange.newBuilder()
+                                .setDrain(script.getMachine(B).getName())))
+                .isNull();
         script.awaitSettledMembers();
         restartNode(B);
 
@@ -135,14 +155,19 @@ forked.submitWrite(GROUP_ID, C);
         assertLostCommitsAreSaved();
         assertThat(findErasureBlocker(B)).get().asString().contains("kopra fork acknowledge");
 
-        AcknowledgeForksRequest request = AcknowledgeForksRequest.newBuilder().addCopyIds(copy.getCopyId()).setGroupId(GROUP_ID).build();
+        AcknowledgeForksRequest request = AcknowledgeForksRequest.newBuilder()
+                .addCopyIds(copy.getCopyId())
+                .setGroupId(GROUP_ID)
+                .build();
         for (Machine machine : script.cluster.getMachines()) {
-            forked.<Boolean>callNode(machine, (node, onResult) -> node.acknowledgeForks(request, () -> onResult.accept(true)));
+            forked.<Boolean>callNode(
+                    machine, (node, onResult) -> node.acknowledgeForks(request, () -> onResult.accept(true)));
         }
         restartNode(B);
 
         assertThat(forked.listReportedCopies()).isEmpty();
-        assertThat(Objects.requireNonNull(script.getMachine(A).getStatus()).getDivergencesList()).isEmpty();
+        assertThat(Objects.requireNonNull(script.getMachine(A).getStatus()).getDivergencesList())
+                .isEmpty();
         assertThat(countStoredPages(B)).isZero();
         assertThat(findErasureBlocker(B)).isEmpty();
     }
@@ -153,7 +178,8 @@ forked.submitWrite(GROUP_ID, C);
         saveCopyAtB();
         if (isDeleted) {
             CommitRequest.Builder commit = forked.createCommit().setDeleteGroup(DeleteGroup.getDefaultInstance());
-            script.awaitSuccesses(List.of(script.execute(A, script.createRequest(GROUP_ID).setCommit(commit).build())));
+            script.awaitSuccesses(List.of(script.execute(
+                    A, script.createRequest(GROUP_ID).setCommit(commit).build())));
         }
         script.runFor(LEASE_NANOS);
         assertThat(countStoredPages(B)).isOne();
@@ -190,15 +216,16 @@ forked.submitWrite(GROUP_ID, C);
     }
 
     private Runnable forkGroup(String fullSites, int firstCount, int secondCount) {
-        forked.commitPlacement(GROUP_ID, A, fullSites.chars().mapToObj(letter -> letter - 'a').toList());
+        forked.commitPlacement(
+                GROUP_ID, A, fullSites.chars().mapToObj(letter -> letter - 'a').toList());
         script.runFor(LEASE_NANOS);
         return forked.forkCluster(() -> commitWrites(A, firstCount), () -> commitWrites(B, secondCount));
     }
 
     private void commitWrites(int site, int writeCount) {
-for (int index = 0; index < writeCount; index++) {
-forked.commitWrite(GROUP_ID, site);
-}
+        for (int index = 0; index < writeCount; index++) {
+            forked.commitWrite(GROUP_ID, site);
+        }
         script.runFor(LEASE_NANOS);
     }
 
@@ -215,13 +242,20 @@ forked.commitWrite(GROUP_ID, site);
     }
 
     private Optional<String> findErasureBlocker(int site) {
-        return forked.callNode(script.getMachine(site), (node, onResult) -> node.prepareErasure(failure -> onResult.accept(Optional.ofNullable(failure))));
+        return forked.callNode(
+                script.getMachine(site),
+                (node, onResult) -> node.prepareErasure(failure -> onResult.accept(Optional.ofNullable(failure))));
     }
 
     private int countStoredPages(int site) {
         List<ByteString> keys = new ArrayList<>();
         try (StoreSnapshot snapshot = script.getHardware(site).store.acquireSnapshot()) {
-            snapshot.scanRange(Table.METADATA, StoreKeys.SAVED_PAGES, StoreKeys.SAVED_PAGES.concat(StoreKeys.GROUP_END), false, (key, _) -> keys.add(key));
+            snapshot.scanRange(
+                    Table.METADATA,
+                    StoreKeys.SAVED_PAGES,
+                    StoreKeys.SAVED_PAGES.concat(StoreKeys.GROUP_END),
+                    false,
+                    (key, _) -> keys.add(key));
         }
         return keys.size();
     }

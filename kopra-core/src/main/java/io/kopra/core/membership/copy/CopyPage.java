@@ -1,7 +1,5 @@
 package io.kopra.core.membership.copy;
 
-import io.kopra.core.proto.HistoryPoint;
-import io.kopra.core.model.HistoryPoints;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.Member;
@@ -9,6 +7,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.HistoryChain;
+import io.kopra.core.model.HistoryPoints;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.ChosenState;
@@ -16,6 +15,7 @@ import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.HeaderPage;
+import io.kopra.core.proto.HistoryPoint;
 import io.kopra.core.proto.ListedHeader;
 import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Placement;
@@ -73,24 +73,28 @@ final class CopyPage {
         }
 
         /**
- * Keeps only the promises of the sources whose history conflicts with this replica's, or with that of a source of higher
- * priority. The copy is then of one side of a fork, which the voters end among themselves.
- */
-void ignoreOtherHistories() {
-    HistoryPoint ownPoint = getReplica().createHistoryPoint();
-    List<HistoryPoint> points = Arrays.stream(headers).map(HistoryPoints::createPoint).toList();
-    HistoryPoint keptPoint = points.stream()
-            .filter(point -> point.getPosition() > 0 && !HistoryPoints.areInConflict(point, ownPoint))
-            .max(HistoryPoints.PRIORITY_ORDER)
-            .orElse(ownPoint);
-    for (int index = 0; index < headers.length; index++) {
-        if (HistoryPoints.areInConflict(points.get(index), ownPoint) || HistoryPoints.areInConflict(points.get(index), keptPoint)) {
-            headers[index] = GroupHeader.newBuilder().setPromisedBallot(ReplicaCodec.getPromisedBallot(headers[index])).build();
+         * Keeps only the promises of the sources whose history conflicts with this replica's, or with that of a source of higher
+         * priority. The copy is then of one side of a fork, which the voters end among themselves.
+         */
+        void ignoreOtherHistories() {
+            HistoryPoint ownPoint = getReplica().createHistoryPoint();
+            List<HistoryPoint> points =
+                    Arrays.stream(headers).map(HistoryPoints::createPoint).toList();
+            HistoryPoint keptPoint = points.stream()
+                    .filter(point -> point.getPosition() > 0 && !HistoryPoints.areInConflict(point, ownPoint))
+                    .max(HistoryPoints.PRIORITY_ORDER)
+                    .orElse(ownPoint);
+            for (int index = 0; index < headers.length; index++) {
+                if (HistoryPoints.areInConflict(points.get(index), ownPoint)
+                        || HistoryPoints.areInConflict(points.get(index), keptPoint)) {
+                    headers[index] = GroupHeader.newBuilder()
+                            .setPromisedBallot(ReplicaCodec.getPromisedBallot(headers[index]))
+                            .build();
+                }
+            }
         }
-    }
-}
 
-long getStablePosition() {
+        long getStablePosition() {
             long position = getReplica().getStablePosition();
             for (GroupHeader header : headers) {
                 position = Math.max(position, header.getStablePosition());
@@ -251,9 +255,9 @@ long getStablePosition() {
             if (!isReleased) {
                 replica.addPin();
                 group.replica = replica;
-if (replica.checksForks()) {
-group.ignoreOtherHistories();
-}
+                if (replica.checksForks()) {
+                    group.ignoreOtherHistories();
+                }
             }
             finishLoad.run();
         }));

@@ -1,10 +1,10 @@
 package io.kopra.core.membership.startup;
 
-import io.kopra.core.fork.SavedCopies;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.SyncWatermark;
+import io.kopra.core.fork.SavedCopies;
 import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.ShardRecords;
@@ -128,7 +128,8 @@ public final class Runs {
     /** Passes {@code loss}, a result of {@link #findLossInMap}, to the host. */
     public static void reportLossInMap(
             NodeRuntime runtime, NodeRecord own, ShardMap previous, ShardMap next, String loss) {
-        if (isDataRedundant(own, previous, next) && SavedCopies.readRecords(runtime).isEmpty()) {
+        if (isDataRedundant(own, previous, next)
+                && SavedCopies.readRecords(runtime).isEmpty()) {
             runtime.environment().dataLossHandler().handleRemoval(loss);
         } else {
             runtime.environment().dataLossHandler().accept(loss);

@@ -201,8 +201,8 @@ final class ConsensusChecker {
     void checkDurableRecord(int memberId, GroupRecord record) {
         VoterImage voter = getVoter(memberId);
         if (record.hasReset()) {
-resetLog(memberId, record.getReset());
-}
+            resetLog(memberId, record.getReset());
+        }
         voter.raisePromise(record.getPromisedBallot());
         HistoryNode keptRowsNode = voter.hasRows && !record.getDropsRows() ? voter.committedNode : tree.getRoot();
         voter.hasRows &= !record.getDropsRows() && !record.hasSkip();
@@ -239,17 +239,18 @@ resetLog(memberId, record.getReset());
     }
 
     private void resetLog(int memberId, Skip reset) {
-    VoterImage voter = getVoter(memberId);
-    requireTrue(hasPermittedLoss(), "false fork", "%s resets its log, although no voter has lost votes", voter.name);
-    voter.discardLog(tree.getRoot());
-    if (reset.getPosition() > 0) {
-        voter.hasRows = false;
-        skipEntries(memberId, reset);
-        voter.stablePosition = reset.getPosition();
+        VoterImage voter = getVoter(memberId);
+        requireTrue(
+                hasPermittedLoss(), "false fork", "%s resets its log, although no voter has lost votes", voter.name);
+        voter.discardLog(tree.getRoot());
+        if (reset.getPosition() > 0) {
+            voter.hasRows = false;
+            skipEntries(memberId, reset);
+            voter.stablePosition = reset.getPosition();
+        }
     }
-}
 
-private void skipEntries(int memberId, Skip skip) {
+    private void skipEntries(int memberId, Skip skip) {
         VoterImage voter = getVoter(memberId);
         long position = skip.getPosition();
         if (isRecovering(memberId) && tree.findDurableNode(position) == null) {
@@ -376,7 +377,7 @@ private void skipEntries(int memberId, Skip skip) {
                     "agreement",
                     "%s commits an entry at position %d that was not chosen".formatted(voter.name, position));
         }
-        
+
         requireTrue(
                 !voter.hasRows || voter.committedNode.equals(node.getParent()),
                 "mixed histories",

@@ -98,19 +98,19 @@ final class VoterImage {
     }
 
     /** Discards everything but the promise. Retention may still count on the discarded rows. */
-void discardLog(HistoryNode root) {
-    lostRowsPosition = Math.max(lostRowsPosition, hasRows ? commitPosition : 0);
-    acceptedBallot = Ballot.getDefaultInstance();
-    highestMark = LogId.getDefaultInstance();
-    commitPosition = 0;
-    lastPosition = 0;
-    stablePosition = 0;
-    committedNode = root;
-    hasRows = true;
-    tail.clear();
-}
+    void discardLog(HistoryNode root) {
+        lostRowsPosition = Math.max(lostRowsPosition, hasRows ? commitPosition : 0);
+        acceptedBallot = Ballot.getDefaultInstance();
+        highestMark = LogId.getDefaultInstance();
+        commitPosition = 0;
+        lastPosition = 0;
+        stablePosition = 0;
+        committedNode = root;
+        hasRows = true;
+        tail.clear();
+    }
 
-void advanceCommitPosition(long position) {
+    void advanceCommitPosition(long position) {
         commitPosition = position;
         lastPosition = Math.max(lastPosition, position);
         tail.headMap(position, true).clear();

@@ -267,6 +267,7 @@ public final class MachineData {
         return mayBeEvicted
                 && (member == null
                         || member.getIsAbandoned()
+                        || cluster.getMembership().wasEvictedBeforeLoss(getMemberId())
                         || !cluster.getMachine(member).equals(machine));
     }
 

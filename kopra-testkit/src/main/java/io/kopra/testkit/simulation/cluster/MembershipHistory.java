@@ -47,6 +47,13 @@ public final class MembershipHistory {
         return !preLossMaps.isEmpty();
     }
 
+    /** Returns whether a map from before a loss has given the member up. Nodes that were not rolled back still have that map. */
+    boolean wasEvictedBeforeLoss(int memberId) {
+        return preLossMaps.stream()
+                .anyMatch(shardMap ->
+                        memberId <= shardMap.getLastMemberId() && ShardRecords.isEvicted(shardMap, memberId));
+    }
+
     boolean mayBeLost(ShardMap shardMap) {
         return hasPermittedMapLoss() && preLossMaps.contains(shardMap);
     }

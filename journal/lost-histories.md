@@ -86,3 +86,16 @@ For the first, setting `is_recovering` at the eviction was the first idea. But t
 - A rollback can repeat a ballot, since incarnations are counted. Only the history ids tell its entries apart.
 - If a skipped member gives a witness a later stable position after the forced node's resync, and is then evicted, that group has no rows and its shard's join never ends (seed 301638 at "Keep the recovery member while a member joins the system shard").
   Setting `is_recovering` at the eviction should fix it, now that a replica keeps its last rows.
+
+### Failing seeds
+
+These ran at the commit "Correct outdated statements on backups, erasure and error codes", or two commits before it. None has been traced.
+Of the 20,000 default seeds from 21,000,000, five fail, and each of them injects a loss. With `-Dkopra.lossProbability=1`, seven of the 2,500 from 600,001 fail.
+
+| Seeds | Violation |
+|---|---|
+| 21014325 | `agreement`, after a rollback of a majority: a voter accepts a second entry for one position in one round |
+| 21013186 | `retention`, after a rollback of a majority: one voter holds rows at the stable position |
+| 21006209, 21006795, 600092, 600400 | `replica checksum`, after a recovery, a forced start or a rollback |
+| 601778 | `node recover` empties a group although the checker has a survivor at position 16 |
+| 21001476, 600071, 600368, 600871, 601232 | A join or a start never ends after a forced start |

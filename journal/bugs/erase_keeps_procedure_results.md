@@ -1,11 +1,22 @@
 # `erase-deleted` keeps a value that a procedure has returned
 
-**Open.** Put a row, call a procedure that returns its value, delete the row, and run `erase-deleted`. The command succeeds, and a page
-file still has the value. It was shown on real processes.
+**Open.**
 
-The transaction record stores the procedure's result for resends. By reading, a record expires only after later ids, so never in an idle
-group, and only a deletion of the group erases results. Release 0.5.0 had this for procedures that write and for named ids. [Hidden
-entries](../hidden-entries.md) extended it to procedures that only read, for which 0.5.0 passes the same run.
+**Promise.** If `kopra node erase-deleted` succeeds, no data directory has a value that was deleted before it began.
 
-Omitting the result from such a record would answer every resend with `is_result_erased`, which clients take for a deleted group. The proposed
-fix, not built, is that the erasure barrier runs `ResultEraser` on each group.
+**Seen** on a cluster of one node:
+
+1. Put 64 random bytes in a row.
+2. Call a procedure that returns them and writes nothing, with a generated id.
+3. Delete the row, and run `erase-deleted`. It succeeds, and a page file still has the bytes.
+
+Without step 2, or on 0.5.0, no file has them.
+
+**Cause.** A [hidden entry](../hidden-entries.md) stores the result in the transaction's record. By the code, 0.5.0 did the same for procedures
+that write, and for named ids. A generated id's record expires only with later commits, so an idle group keeps it. Only a group's deletion erases results.
+
+| Option, not built | Objection |
+|---|---|
+| Store no result in a hidden entry | After any lost response, a resend gets `is_result_erased`, which applications read as a deleted group. Other results remain |
+| Execute the repeat again, and discard its writes | Its result can differ from the first |
+| `erase-deleted` runs `ResultEraser` on every group | The likely fix. It needs a commit in each group, a bound other than `last_deletion`, and a new meaning of `is_result_erased` |

@@ -17,10 +17,8 @@ A write carries its session's UIDVALIDITY, so the check and the write are atomic
 | The time in seconds, or the last value plus 1 | Creating 50 folders in a second runs ahead of the clock, so an undone value is higher |
 | The same, plus the commits since the last allocation | Each undone allocation was a commit, so this is higher after a restore. This was the first version. But a rollback undoes the position too: ahead of the clock, two rollbacks got one value |
 | The last value, plus the elapsed seconds, plus those commits | After a rollback, 50 undone folder creations are still ahead of it for 50 s |
-| The same, plus 65,536 | Chosen (bugs/uid_validity_repeats_after_rollback.md) |
-
-The commits count for at most 2^20, because the value has 32 bits and a position can be from another history.
-If a rollback or recovery undoes another renewal, only the time separates the new value from the undone ones. It can be lower if the lost commits had themselves run further ahead of the clock.
+| The same, plus 65,536 | A rollback can undo the margin |
+| The Unix time, never exceeded | [Chosen](bugs/uid_validity_repeats_after_rollback.md) |
 
 A rename keeps the UIDVALIDITY unless the new name has had a higher one, which the name's row remembers.
 

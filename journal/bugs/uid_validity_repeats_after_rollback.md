@@ -1,18 +1,20 @@
-# UIDVALIDITY can equal a lost value after a rollback
+# UIDVALIDITY could equal a lost value after a rollback
 
 **Promise.** A rollback or recovery gives each folder a new, higher UIDVALIDITY.
 
-**Cause.** Each folder creation adds 1 to the account's counter, besides the elapsed seconds. A rollback undoes the counter and the position.
-After 50 undone creations, a renewal in the next 50 s allocated one of their values again.
-
-**Fix.** Every renewal adds 65,536, which is over six times the folder limit.
+**Cause.** Each folder creation added 1 to the account's counter, besides the elapsed seconds, so values ran ahead of the clock. A rollback undoes the counter and the position.
+Only the clock and the random reset token survive it, and only the clock has an order.
 
 | Option | Result |
 |---|---|
-| A random step | Two rollbacks to one position would not get increasing values |
-| The wall time, with a wait of up to a second for each allocation | A restore would depend on the clocks, and an import of 1,000 folders would take 17 minutes |
-| A fixed margin | Chosen. The remaining range of 32 bits allows about 30,000 renewals of an account |
+| A random step | Not higher |
+| A margin of 65,536 at each renewal | The first fix. A rollback that undoes a renewal also undoes its margin |
+| The Unix time, with a wait for each allocation | Dismissed at first: importing 1,000 folders would take 17 minutes |
+| The same, but folders share a value | Chosen. RFC 3501 orders only the values of one name, which I had overlooked |
 
-These were compared by reasoning. **What remains:** a rollback that undoes an earlier renewal also undoes its margin. Only the seconds between the two renewals then separate the values.
+**Fix.** No value exceeds the time of its allocation. A new folder takes the value of the last renewal, or one more than its name last had. A renewal takes a second that began after
+the server read the new reset token. The call carries that token, because a call that is retried across the rollback has an old time. If a stored value is over 2 s ahead, a clock is wrong, and the renewal adds a step from the token.
 
-**Test.** `UidValidityTest.rollbackExceedsTheValuesOfUndoneFolderCreations` fails without the margin.
+**Limit.** Order needs clocks that differ by less than the time between the lost allocation and the renewal. No design avoids that once all other state is lost.
+
+**Test.** `UidValidityTest.rollbackExceedsTheValuesOfUndoneRenewals`.

@@ -39,17 +39,15 @@ public final class JamesMailServer implements MailServer.Provider {
         SSLContext tlsContext = options.tls() == null ? null : createTlsContext(options.tls(), server.scheduler());
         Listener.Handler imapHandler = connection -> {
             try (SessionAccounts accounts = new SessionAccounts(client, options.storage())) {
-                new ImapConnection(
-                                connection,
-                                accounts,
-                                KopraMailboxManager.createManager(accounts, users::getAddresses, users))
+                UsersFile.Login login = users.createLogin();
+new ImapConnection(connection, accounts, KopraMailboxManager.createManager(accounts, users::getAddresses, login), login::isRevoked)
                         .serveCommands();
             }
         };
         LmtpProtocol lmtp = new LmtpProtocol(
                 users::getAddresses,
                 () -> KopraMailboxManager.createManager(
-                        new SessionAccounts(client, options.storage()), users::getAddresses, users));
+                        new SessionAccounts(client, options.storage()), users::getAddresses, users.createLogin()));
         try {
             server.listeners().put("imap", Listener.startListener(options.imapAddress(), tlsContext, imapHandler));
             if (options.imapsAddress() != null) {

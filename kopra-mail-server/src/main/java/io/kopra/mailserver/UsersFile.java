@@ -1,5 +1,6 @@
 package io.kopra.mailserver;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Preconditions;
@@ -24,7 +25,7 @@ import org.apache.james.core.Username;
 import org.apache.james.mailbox.Authenticator;
 
 /** The accounts and their passwords, from a file of {@code ADDRESS:PASSWORD} lines, which is read again when it changes. */
-final class UsersFile implements Authenticator {
+final class UsersFile {
     private static final Logger LOGGER = Logger.getLogger(UsersFile.class.getName());
     private static final String BYTE_ORDER_MARK = "\uFEFF";
 
@@ -46,15 +47,30 @@ final class UsersFile implements Authenticator {
         return loadPasswords().keySet();
     }
 
-    @Override
-    public Optional<Username> isAuthentic(Username user, CharSequence text) {
-        Map<String, Password> passwords = loadPasswords();
-        // An unknown address takes as long as a known one.
-        Password password = passwords.getOrDefault(
-                user.asString(), passwords.values().iterator().next());
-        return password.matchesText(text.toString()) && passwords.containsKey(user.asString())
-                ? Optional.of(user)
-                : Optional.empty();
+    Login createLogin() {
+        return new Login();
+    }
+
+    /** The credentials of one connection. */
+    final class Login implements Authenticator {
+        private Map.@Nullable Entry<String, Password> credentials;
+
+        @Override
+        public Optional<Username> isAuthentic(Username user, CharSequence text) {
+            Map<String, Password> passwords = loadPasswords();
+            // An unknown address takes as long as a known one.
+            Password password = passwords.getOrDefault(user.asString(), passwords.values().iterator().next());
+            if (!password.matchesText(text.toString()) || !passwords.containsKey(user.asString())) {
+                return Optional.empty();
+            }
+            credentials = Map.entry(user.asString(), password);
+            return Optional.of(user);
+        }
+
+        /** Returns whether the authenticated user has since been removed, or has another password. */
+        boolean isRevoked() {
+            return credentials != null && !loadPasswords().entrySet().contains(credentials);
+        }
     }
 
     private synchronized ImmutableMap<String, Password> loadPasswords() {

@@ -1,5 +1,6 @@
 package io.kopra.mailserver;
 
+import io.kopra.api.ReadTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -43,7 +44,7 @@ class LmtpTest extends ServerFixture {
 
     @Test
     void forgetsADigestAfterSevenDays() {
-        AccountCall.Builder call = AccountCall.newBuilder();
+        AccountCall.Builder call = AccountCall.newBuilder().setObservedResetToken(readAliceGroup(ReadTransaction::getResetToken));
         call.getFolderBuilder().getPathBuilder().setName("INBOX");
         call.getAppendMessageBuilder().setNewFolderId(1).setDeliveryDigest(ByteString.copyFromUtf8("digest"));
 

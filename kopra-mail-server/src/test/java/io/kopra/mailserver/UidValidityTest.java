@@ -1,5 +1,6 @@
 package io.kopra.mailserver;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -69,7 +70,7 @@ class UidValidityTest extends ServerFixture {
         TestClient client = selectInbox(server, ALICE);
         client.requireOk("CLOSE");
         List<Row> backup = readAliceRows();
-        // These values run ahead of the clock.
+        
         for (int index = 0; index < 50; index++) {
             client.requireOk("CREATE f" + index);
         }
@@ -126,21 +127,30 @@ class UidValidityTest extends ServerFixture {
     }
 
     @Test
-    void rollbacksToOnePositionGetIncreasingValuesWhileAheadOfTheClock() throws IOException {
-        TestClient client = selectInbox(server, ALICE);
-        for (int index = 0; index < 20; index++) {
-            client.requireOk("CREATE f" + index);
-        }
-        long wallSeconds = readUidValidity(client, "f19") - 10;
+    void rollbackExceedsTheValuesOfUndoneRenewals() throws IOException {
+TestClient client = selectInbox(server, ALICE);
+client.requireOk("CLOSE");
+long renewedUidValidity = computeUidValidityAfterRollback(Instant.now().getEpochSecond() + 600, 1);
 
-        assertThat(computeUidValidityAfterRollback(wallSeconds + 1))
-                .isGreaterThan(computeUidValidityAfterRollback(wallSeconds));
-    }
+restoreRows(readAliceRows());
+long firstUidValidity = readUidValidity(client, "INBOX");
+restoreRows(readAliceRows());
+
+assertThat(readUidValidity(client, "INBOX")).isStrictlyBetween(firstUidValidity, renewedUidValidity).isLessThanOrEqualTo(Instant.now().getEpochSecond());
+}
+
+@Test
+void rollbacksToOnePositionGetDifferentValuesIfTheClockIsFarBehind() throws IOException {
+long stored = readUidValidity(selectInbox(server, ALICE), "INBOX");
+
+assertThat(List.of(computeUidValidityAfterRollback(stored - 10, 1), computeUidValidityAfterRollback(stored - 10, 2)))
+.doesNotHaveDuplicates().allMatch(uidValidity -> uidValidity > stored);
+}
 
     @Test
     void rollbackExceedsTheValuesOfUndoneFolderCreations() throws IOException {
         TestClient client = selectInbox(server, ALICE);
-        long renewedUidValidity = computeUidValidityAfterRollback(readUidValidity(client, "INBOX") + 10);
+        long renewedUidValidity = computeUidValidityAfterRollback(readUidValidity(client, "INBOX") + 10, 1);
         for (int index = 0; index < 50; index++) {
             client.requireOk("CREATE f" + index);
         }
@@ -149,7 +159,7 @@ class UidValidityTest extends ServerFixture {
     }
 
     /** Runs the procedure on Alice's rows and position with another reset token, and commits nothing. */
-    private long computeUidValidityAfterRollback(long wallSeconds) {
+    private long computeUidValidityAfterRollback(long wallSeconds, long resetToken) {
         return readAliceGroup(stored -> {
             RowReader reader = new RowReader() {
                 @Override
@@ -163,12 +173,12 @@ class UidValidityTest extends ServerFixture {
                 }
             };
             Transaction transaction = new BufferedTransaction(
-                    aliceGroupId, () -> new ReadVersion(stored.getPosition(), stored.getHistoryId(), 1), reader);
+                    aliceGroupId, () -> new ReadVersion(stored.getPosition(), stored.getHistoryId(), resetToken), reader);
             new AccountProcedure()
                     .execute(
                             transaction,
                             AccountCall.newBuilder()
-                                    .setWallMillis(wallSeconds * 1_000)
+                                    .setWallMillis(wallSeconds * 1_000).setObservedResetToken(resetToken)
                                     .build()
                                     .toByteString());
             return Tables.getAccount(transaction).getLastUidValidity();

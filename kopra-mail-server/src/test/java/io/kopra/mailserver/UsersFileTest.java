@@ -32,10 +32,10 @@ class UsersFileTest {
     void acceptsOnlyThePassword(String field) throws IOException {
         UsersFile users = loadFile("a@example.com:" + field);
 
-        assertThat(users.isAuthentic(Username.of("A@example.com"), "s3 #cr:et")).isPresent();
-        assertThat(users.isAuthentic(Username.of("a@example.com"), "s3 #cr")).isEmpty();
-        assertThat(users.isAuthentic(Username.of("b@example.com"), "s3 #cr:et")).isEmpty();
-        assertThat(users.isAuthentic(Username.of("a@example.com"), field).isPresent())
+        assertThat(users.createLogin().isAuthentic(Username.of("A@example.com"), "s3 #cr:et")).isPresent();
+        assertThat(users.createLogin().isAuthentic(Username.of("a@example.com"), "s3 #cr")).isEmpty();
+        assertThat(users.createLogin().isAuthentic(Username.of("b@example.com"), "s3 #cr:et")).isEmpty();
+        assertThat(users.createLogin().isAuthentic(Username.of("a@example.com"), field).isPresent())
                 .isEqualTo(field.equals("s3 #cr:et"));
     }
 
@@ -44,7 +44,7 @@ class UsersFileTest {
         UsersFile users = loadFile("\uFEFFAlice@Example.com : p\u00e4ss \r\n\r\n  # Comment\r\n\tbob:pa$$word");
 
         assertThat(users.getAddresses()).containsExactly("alice@example.com", "bob");
-        assertThat(users.isAuthentic(Username.of("alice@example.com"), "p\u00e4ss"))
+        assertThat(users.createLogin().isAuthentic(Username.of("alice@example.com"), "p\u00e4ss"))
                 .isPresent();
     }
 

@@ -16,11 +16,10 @@ import java.util.concurrent.TimeUnit;
 final class AccountUpdate {
     private static final int MAX_FOLDERS = 10_000;
 
-    /** Bounds the step of a UIDVALIDITY, which has 32 bits, if a position is of another history. */
-    private static final int MAX_UID_VALIDITY_STEP = 1 << 20;
+    /** A caller whose clock is further behind a stored UIDVALIDITY does not wait for it. */
+private static final int MAX_WAIT_SECONDS = 2;
 
-    /** The allocations that a rollback or recovery is assumed to undo at most. 32 bits have room for 30,000 such steps. */
-    private static final int MAX_UNDONE_ALLOCATIONS = 1 << 16;
+private static final int MAX_RANDOM_STEP = 1 << 16;
 
     private final Transaction transaction;
     private final long wallSeconds;
@@ -40,18 +39,23 @@ final class AccountUpdate {
     }
 
     /**
-     * Gives every folder a new UIDVALIDITY if commits may have been undone, because their UIDs will be used again. After
-     * a restore, the commits since the last allocation include the undone ones. After a rollback they do not, so the step
-     * also has {@link #MAX_UNDONE_ALLOCATIONS}.
+     * Gives every folder a new UIDVALIDITY if commits may have been undone, because their UIDs will be used again. No
+     * value exceeds the Unix time of its allocation, so a second that began after the reset exceeds every undone value.
      */
-    void renewUidValidityAfterReset() {
+    void renewUidValidityAfterReset(boolean isResetObserved) {
         if (account.getLastUidValidity() != 0 && account.getResetToken() == transaction.getResetToken()) {
             return;
         }
+        if (!isResetObserved) {
+            throw Refusal.TOO_EARLY.createException("wall_millis may precede the group's reset");
+        }
         account.setResetToken(transaction.getResetToken());
-        long commitCount = transaction.getPosition() - account.getUidValidityPosition();
-        long margin = account.getLastUidValidity() == 0 ? 0 : MAX_UNDONE_ALLOCATIONS;
-        long uidValidity = allocateUidValidity(margin + Math.clamp(commitCount, 1, MAX_UID_VALIDITY_STEP));
+        long uidValidity = Math.max(wallSeconds, account.getLastUidValidity() + 1);
+        if (uidValidity > wallSeconds + MAX_WAIT_SECONDS) {
+            // A clock is wrong, so only the token distinguishes this renewal from an undone one.
+            uidValidity += Math.floorMod(transaction.getResetToken(), MAX_RANDOM_STEP);
+        }
+        account.setBaseUidValidity(allocateUidValidity(uidValidity));
         for (Folder folder : Tables.FOLDERS.readRows(transaction).values()) {
             Tables.FOLDERS.putRow(
                     transaction, folder.toBuilder().setUidValidity(uidValidity).build(), folder.getId());
@@ -78,12 +82,13 @@ final class AccountUpdate {
     FolderUpdate createFolder(long folderId, FolderPath path) {
         Preconditions.checkArgument(folderId > 0, "folderId must be positive, but is %s", folderId);
         Limits.checkLimit("The number of folders", account.getFolderCount() + 1L, MAX_FOLDERS);
-        claimName(path, folderId);
+        long uidValidity = allocateUidValidity(path, account.getBaseUidValidity());
+claimName(path, folderId);
         account.setFolderCount(account.getFolderCount() + 1);
         Folder folder = Folder.newBuilder()
                 .setId(folderId)
                 .setPath(path)
-                .setUidValidity(allocateUidValidity(1))
+                .setUidValidity(uidValidity)
                 .build();
         Tables.FOLDERS.putRow(transaction, folder, folderId);
         return foldersById.computeIfAbsent(folderId, this::loadFolder);
@@ -91,12 +96,10 @@ final class AccountUpdate {
 
     void renameFolder(FolderUpdate update, FolderPath newPath) {
         Folder folder = update.getFolder();
-        // A client may still cache the UIDs of the folder that had newPath.
-        boolean keepsUidValidity = folder.getUidValidity()
-                > Tables.getFolderName(transaction, newPath).getReleasedUidValidity();
+        long uidValidity = allocateUidValidity(newPath, folder.getUidValidity());
         claimName(newPath, folder.getId());
         releaseName(folder);
-        update.setIdentity(newPath, keepsUidValidity ? folder.getUidValidity() : allocateUidValidity(1));
+        update.setIdentity(newPath, uidValidity);
     }
 
     void deleteEmptyFolder(Folder folder) {
@@ -131,14 +134,20 @@ final class AccountUpdate {
         return new FolderUpdate(transaction, account, folder);
     }
 
-    /** Adds the elapsed seconds too, because after a rollback the position does not count the undone commits. */
-    private long allocateUidValidity(long step) {
-        long elapsedSeconds = Math.max(0, wallSeconds - account.getUidValiditySeconds());
-        account.setUidValiditySeconds(account.getUidValiditySeconds() + elapsedSeconds);
-        account.setLastUidValidity(account.getLastUidValidity() + elapsedSeconds + step);
-        account.setUidValidityPosition(transaction.getPosition());
-        return account.getLastUidValidity();
-    }
+    /** A client may still cache the UIDs of the folder that had {@code path}. Folders with different names may share a value. */
+private long allocateUidValidity(FolderPath path, long minimum) {
+return allocateUidValidity(Math.max(minimum, Tables.getFolderName(transaction, path).getReleasedUidValidity() + 1));
+}
+
+private long allocateUidValidity(long uidValidity) {
+if (uidValidity > account.getLastUidValidity()) {
+if (uidValidity > wallSeconds && uidValidity <= wallSeconds + MAX_WAIT_SECONDS) {
+throw Refusal.TOO_EARLY.createException("UIDVALIDITY " + uidValidity + " is ahead of the Unix time " + wallSeconds);
+}
+account.setLastUidValidity(uidValidity);
+}
+return uidValidity;
+}
 
     private void claimName(FolderPath path, long folderId) {
         if (Tables.getFolderName(transaction, path).getFolderId() != 0) {

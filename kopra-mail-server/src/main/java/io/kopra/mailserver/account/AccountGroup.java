@@ -1,5 +1,7 @@
 package io.kopra.mailserver.account;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.KopraException;
@@ -113,14 +115,7 @@ public final class AccountGroup implements ReadTransaction {
 
     /** Commits {@code call}, or throws {@link KopraException}. */
     AccountResult callProcedure(AccountCall.Builder call) {
-        ByteString argument = call.clone()
-                .setWallMillis(System.currentTimeMillis())
-                .setQuotaBytes(storage.quotaBytes())
-                .addAllFollowUpQueries(followUpQueries)
-                .build()
-                .toByteString();
-        CommitOutcome.Committed commit =
-                requireCommitted(client.callProcedure(groupId, AccountProcedure.NAME, argument, storage.timeout()));
+        CommitOutcome.Committed commit = requireCommitted(submitCall(call.clone()));
         if (commit.isResultErased()) {
             throw Refusal.FOLDER_CHANGED.createException("The group " + groupId + " has been deleted");
         }
@@ -199,7 +194,26 @@ public final class AccountGroup implements ReadTransaction {
         return readResults(List.of(Query.newBuilder().setScan(scan).build())).getFirst();
     }
 
-    private CommitOutcome.Committed requireCommitted(CommitOutcome outcome) {
+    /** Repeats {@code call} in the next second while it is {@link Refusal#TOO_EARLY}. */
+private CommitOutcome submitCall(AccountCall.Builder call) {
+call.setQuotaBytes(storage.quotaBytes()).addAllFollowUpQueries(followUpQueries);
+while (true) {
+ByteString argument = call.setWallMillis(System.currentTimeMillis()).build().toByteString();
+CommitOutcome outcome = client.callProcedure(groupId, AccountProcedure.NAME, argument, storage.timeout());
+if (!(outcome instanceof CommitOutcome.Refused refused && refused.error().getRefusalCode().equals(Refusal.TOO_EARLY.name()))) {
+return outcome;
+}
+ReadRequest request = ReadRequest.newBuilder().addQueries(Tables.ACCOUNT.createGetQuery()).build();
+Response response = recordFailure(() -> client.executeRead(groupId, request, storage.timeout()));
+// A return to position 0 needs a recovery or a restart of nodes, which itself takes over a second.
+if (response.getPosition() != 0 || call.hasObservedResetToken()) {
+Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1_000 - System.currentTimeMillis() % 1_000));
+}
+call.setObservedResetToken(response.getResetToken());
+}
+}
+
+private CommitOutcome.Committed requireCommitted(CommitOutcome outcome) {
         if (isInCommand) {
             hasUnknownOutcome |= outcome instanceof CommitOutcome.Unknown;
             hasCommitted |= outcome instanceof CommitOutcome.Committed;

@@ -1,5 +1,6 @@
 package io.kopra.mailserver.imap;
 
+import java.util.function.BooleanSupplier;
 import io.kopra.mailserver.account.MailAccount;
 import io.kopra.mailserver.account.SessionAccounts;
 import io.kopra.mailserver.james.Conversions;
@@ -25,7 +26,9 @@ record CommandContext(
         SocketSession session,
         ResponseWriter writer,
         SessionAccounts accounts,
-        ImapProcessor processor) {
+        ImapProcessor processor, BooleanSupplier isLoginRevoked) {
+static final String LOGIN_REVOKED = "The user has been removed, or has another password";
+
     /** Returns the empty string before authentication. */
     String getUser() {
         return Conversions.encodeOwner(session.getUserName());

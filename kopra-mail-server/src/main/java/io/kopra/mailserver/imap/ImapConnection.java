@@ -1,5 +1,6 @@
 package io.kopra.mailserver.imap;
 
+import java.util.function.BooleanSupplier;
 import io.kopra.api.StreamedValue;
 import io.kopra.mailserver.account.SessionAccounts;
 import io.kopra.mailserver.james.JamesRuntime;
@@ -39,14 +40,14 @@ public final class ImapConnection {
     private final Connection connection;
     private final SocketSession session;
     private final ResponseWriter writer;
-    private final CommandExecutor executor;
+    private final CommandContext context;
+private final CommandExecutor executor;
 
-    public ImapConnection(Connection connection, SessionAccounts accounts, KopraMailboxManager manager) {
-        this.connection = connection;
+    public ImapConnection(Connection connection, SessionAccounts accounts, KopraMailboxManager manager, BooleanSupplier isLoginRevoked) { this.connection = connection;
         this.session = new SocketSession(connection);
         this.writer = new ResponseWriter(connection);
-        this.executor = new CommandExecutor(
-                new CommandContext(connection, session, writer, accounts, createProcessor(accounts, manager)));
+        this.context = new CommandContext(connection, session, writer, accounts, createProcessor(accounts, manager), isLoginRevoked);
+this.executor = new CommandExecutor(context);
     }
 
     public void serveCommands() throws IOException {
@@ -79,6 +80,7 @@ public final class ImapConnection {
         try (RequestReader reader = new RequestReader(connection, isAuthenticated)) {
             ImapMessage message = DECODER.decode(reader, session);
             reader.finishCommand();
+if (context.isLoginRevoked().getAsBoolean()) { throw new ProtocolException(CommandContext.LOGIN_REVOKED); }
             switch (message) {
                 case ImapRequest request -> executor.executeCommand(request);
                 case StatusResponse error

@@ -6,9 +6,10 @@
 
 **Cause.** Both commands compared only the cluster id, which a copy shares.
 
-**Fix.** The shard map has the run ids of the last 256 cuts. A backup that is not among them, but follows one that is, belongs to another history.
+**Fix.** The shard map has the run ids of the last 256 cuts. Each manifest names its history's earlier backups in the repository. Any other backup may be of another history.
 `prune` omits it. `restore` refuses it unless it is named. Taking the earlier backup instead would be wrong after a rollback of all disks, where the later one is the backup to restore.
 
-**Limit.** A copy's backup is not recognized if no remembered backup precedes it in the repository.
+The first fix took a backup for the cluster's own unless a remembered one preceded it. That missed a copy that had backed up first.
+Now the cluster needs proof. The price is that a backup of an earlier release that precedes the last 256 cuts must be named, and deleted by its id.
 
 **Test.** `RetentionPolicyTest.backupOfADiskCopyDisplacesNoBackupOfTheCluster`.

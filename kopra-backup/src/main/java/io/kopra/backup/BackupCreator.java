@@ -17,6 +17,7 @@ import io.kopra.api.proto.Site;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.BackupDeleter;
 import io.kopra.backup.repository.BackupIds;
+import io.kopra.backup.repository.BackupLineage;
 import io.kopra.backup.repository.BackupWriter;
 import io.kopra.backup.repository.CutLease;
 import io.kopra.backup.repository.Partition;
@@ -229,7 +230,8 @@ public final class BackupCreator {
         BackupManifest.Builder manifest = createManifest(shardMap)
                 .setShardsPerPartition(Integer.MAX_VALUE)
                 .setIsFull(mode == Mode.FULL)
-                .setSamplesPacks(mode == Mode.SAMPLED);
+                .setSamplesPacks(mode == Mode.SAMPLED)
+                .addAllAncestorBackupIds(BackupLineage.listOwnIds(repository, catalog, shardMap));
         Set<String> baseIds = repository.listBaseIds(catalog);
         Iterator<BackupManifest> bases = streamManifests(catalog)
                 .filter(base -> baseIds.contains(base.getBackupId()))

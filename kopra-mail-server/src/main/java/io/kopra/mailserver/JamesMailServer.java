@@ -40,7 +40,11 @@ public final class JamesMailServer implements MailServer.Provider {
         Listener.Handler imapHandler = connection -> {
             try (SessionAccounts accounts = new SessionAccounts(client, options.storage())) {
                 UsersFile.Login login = users.createLogin();
-new ImapConnection(connection, accounts, KopraMailboxManager.createManager(accounts, users::getAddresses, login), login::isRevoked)
+                new ImapConnection(
+                                connection,
+                                accounts,
+                                KopraMailboxManager.createManager(accounts, users::getAddresses, login),
+                                login::isRevoked)
                         .serveCommands();
             }
         };

@@ -1,6 +1,5 @@
 package io.kopra.mailserver;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Preconditions;
@@ -23,6 +22,7 @@ import java.util.logging.Logger;
 import org.apache.james.core.MailAddress;
 import org.apache.james.core.Username;
 import org.apache.james.mailbox.Authenticator;
+import org.jspecify.annotations.Nullable;
 
 /** The accounts and their passwords, from a file of {@code ADDRESS:PASSWORD} lines, which is read again when it changes. */
 final class UsersFile {
@@ -59,7 +59,8 @@ final class UsersFile {
         public Optional<Username> isAuthentic(Username user, CharSequence text) {
             Map<String, Password> passwords = loadPasswords();
             // An unknown address takes as long as a known one.
-            Password password = passwords.getOrDefault(user.asString(), passwords.values().iterator().next());
+            Password password = passwords.getOrDefault(
+                    user.asString(), passwords.values().iterator().next());
             if (!password.matchesText(text.toString()) || !passwords.containsKey(user.asString())) {
                 return Optional.empty();
             }

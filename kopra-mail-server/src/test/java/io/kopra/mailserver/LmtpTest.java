@@ -1,9 +1,9 @@
 package io.kopra.mailserver;
 
-import io.kopra.api.ReadTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.ReadTransaction;
 import io.kopra.api.proto.Row;
 import io.kopra.client.CommitOutcome;
 import io.kopra.mailstore.AccountProcedure;
@@ -44,7 +44,8 @@ class LmtpTest extends ServerFixture {
 
     @Test
     void forgetsADigestAfterSevenDays() {
-        AccountCall.Builder call = AccountCall.newBuilder().setObservedResetToken(readAliceGroup(ReadTransaction::getResetToken));
+        AccountCall.Builder call =
+                AccountCall.newBuilder().setObservedResetToken(readAliceGroup(ReadTransaction::getResetToken));
         call.getFolderBuilder().getPathBuilder().setName("INBOX");
         call.getAppendMessageBuilder().setNewFolderId(1).setDeliveryDigest(ByteString.copyFromUtf8("digest"));
 

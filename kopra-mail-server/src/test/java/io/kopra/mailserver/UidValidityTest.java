@@ -1,6 +1,5 @@
 package io.kopra.mailserver;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -19,6 +18,7 @@ import io.kopra.mailstore.AccountProcedure;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.proto.AccountCall;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,7 +70,7 @@ class UidValidityTest extends ServerFixture {
         TestClient client = selectInbox(server, ALICE);
         client.requireOk("CLOSE");
         List<Row> backup = readAliceRows();
-        
+
         for (int index = 0; index < 50; index++) {
             client.requireOk("CREATE f" + index);
         }
@@ -128,24 +128,29 @@ class UidValidityTest extends ServerFixture {
 
     @Test
     void rollbackExceedsTheValuesOfUndoneRenewals() throws IOException {
-TestClient client = selectInbox(server, ALICE);
-client.requireOk("CLOSE");
-long renewedUidValidity = computeUidValidityAfterRollback(Instant.now().getEpochSecond() + 600, 1);
+        TestClient client = selectInbox(server, ALICE);
+        client.requireOk("CLOSE");
+        long renewedUidValidity = computeUidValidityAfterRollback(Instant.now().getEpochSecond() + 600, 1);
 
-restoreRows(readAliceRows());
-long firstUidValidity = readUidValidity(client, "INBOX");
-restoreRows(readAliceRows());
+        restoreRows(readAliceRows());
+        long firstUidValidity = readUidValidity(client, "INBOX");
+        restoreRows(readAliceRows());
 
-assertThat(readUidValidity(client, "INBOX")).isStrictlyBetween(firstUidValidity, renewedUidValidity).isLessThanOrEqualTo(Instant.now().getEpochSecond());
-}
+        assertThat(readUidValidity(client, "INBOX"))
+                .isStrictlyBetween(firstUidValidity, renewedUidValidity)
+                .isLessThanOrEqualTo(Instant.now().getEpochSecond());
+    }
 
-@Test
-void rollbacksToOnePositionGetDifferentValuesIfTheClockIsFarBehind() throws IOException {
-long stored = readUidValidity(selectInbox(server, ALICE), "INBOX");
+    @Test
+    void rollbacksToOnePositionGetDifferentValuesIfTheClockIsFarBehind() throws IOException {
+        long stored = readUidValidity(selectInbox(server, ALICE), "INBOX");
 
-assertThat(List.of(computeUidValidityAfterRollback(stored - 10, 1), computeUidValidityAfterRollback(stored - 10, 2)))
-.doesNotHaveDuplicates().allMatch(uidValidity -> uidValidity > stored);
-}
+        assertThat(List.of(
+                        computeUidValidityAfterRollback(stored - 10, 1),
+                        computeUidValidityAfterRollback(stored - 10, 2)))
+                .doesNotHaveDuplicates()
+                .allMatch(uidValidity -> uidValidity > stored);
+    }
 
     @Test
     void rollbackExceedsTheValuesOfUndoneFolderCreations() throws IOException {
@@ -173,12 +178,15 @@ assertThat(List.of(computeUidValidityAfterRollback(stored - 10, 1), computeUidVa
                 }
             };
             Transaction transaction = new BufferedTransaction(
-                    aliceGroupId, () -> new ReadVersion(stored.getPosition(), stored.getHistoryId(), resetToken), reader);
+                    aliceGroupId,
+                    () -> new ReadVersion(stored.getPosition(), stored.getHistoryId(), resetToken),
+                    reader);
             new AccountProcedure()
                     .execute(
                             transaction,
                             AccountCall.newBuilder()
-                                    .setWallMillis(wallSeconds * 1_000).setObservedResetToken(resetToken)
+                                    .setWallMillis(wallSeconds * 1_000)
+                                    .setObservedResetToken(resetToken)
                                     .build()
                                     .toByteString());
             return Tables.getAccount(transaction).getLastUidValidity();

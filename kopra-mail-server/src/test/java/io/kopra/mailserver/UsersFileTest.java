@@ -32,10 +32,15 @@ class UsersFileTest {
     void acceptsOnlyThePassword(String field) throws IOException {
         UsersFile users = loadFile("a@example.com:" + field);
 
-        assertThat(users.createLogin().isAuthentic(Username.of("A@example.com"), "s3 #cr:et")).isPresent();
-        assertThat(users.createLogin().isAuthentic(Username.of("a@example.com"), "s3 #cr")).isEmpty();
-        assertThat(users.createLogin().isAuthentic(Username.of("b@example.com"), "s3 #cr:et")).isEmpty();
-        assertThat(users.createLogin().isAuthentic(Username.of("a@example.com"), field).isPresent())
+        assertThat(users.createLogin().isAuthentic(Username.of("A@example.com"), "s3 #cr:et"))
+                .isPresent();
+        assertThat(users.createLogin().isAuthentic(Username.of("a@example.com"), "s3 #cr"))
+                .isEmpty();
+        assertThat(users.createLogin().isAuthentic(Username.of("b@example.com"), "s3 #cr:et"))
+                .isEmpty();
+        assertThat(users.createLogin()
+                        .isAuthentic(Username.of("a@example.com"), field)
+                        .isPresent())
                 .isEqualTo(field.equals("s3 #cr:et"));
     }
 

@@ -48,7 +48,8 @@ final class AccountAction {
     }
 
     AccountResult runAction() {
-        account.renewUidValidityAfterReset(call.hasObservedResetToken() && call.getObservedResetToken() == transaction.getResetToken());
+        account.renewUidValidityAfterReset(
+                call.hasObservedResetToken() && call.getObservedResetToken() == transaction.getResetToken());
         switch (call.getActionCase()) {
             case CREATES_FOLDER ->
                 result.setFolder(account.createFolder(

@@ -17,9 +17,9 @@ final class AccountUpdate {
     private static final int MAX_FOLDERS = 10_000;
 
     /** A caller whose clock is further behind a stored UIDVALIDITY does not wait for it. */
-private static final int MAX_WAIT_SECONDS = 2;
+    private static final int MAX_WAIT_SECONDS = 2;
 
-private static final int MAX_RANDOM_STEP = 1 << 16;
+    private static final int MAX_RANDOM_STEP = 1 << 16;
 
     private final Transaction transaction;
     private final long wallSeconds;
@@ -83,7 +83,7 @@ private static final int MAX_RANDOM_STEP = 1 << 16;
         Preconditions.checkArgument(folderId > 0, "folderId must be positive, but is %s", folderId);
         Limits.checkLimit("The number of folders", account.getFolderCount() + 1L, MAX_FOLDERS);
         long uidValidity = allocateUidValidity(path, account.getBaseUidValidity());
-claimName(path, folderId);
+        claimName(path, folderId);
         account.setFolderCount(account.getFolderCount() + 1);
         Folder folder = Folder.newBuilder()
                 .setId(folderId)
@@ -135,19 +135,21 @@ claimName(path, folderId);
     }
 
     /** A client may still cache the UIDs of the folder that had {@code path}. Folders with different names may share a value. */
-private long allocateUidValidity(FolderPath path, long minimum) {
-return allocateUidValidity(Math.max(minimum, Tables.getFolderName(transaction, path).getReleasedUidValidity() + 1));
-}
+    private long allocateUidValidity(FolderPath path, long minimum) {
+        return allocateUidValidity(
+                Math.max(minimum, Tables.getFolderName(transaction, path).getReleasedUidValidity() + 1));
+    }
 
-private long allocateUidValidity(long uidValidity) {
-if (uidValidity > account.getLastUidValidity()) {
-if (uidValidity > wallSeconds && uidValidity <= wallSeconds + MAX_WAIT_SECONDS) {
-throw Refusal.TOO_EARLY.createException("UIDVALIDITY " + uidValidity + " is ahead of the Unix time " + wallSeconds);
-}
-account.setLastUidValidity(uidValidity);
-}
-return uidValidity;
-}
+    private long allocateUidValidity(long uidValidity) {
+        if (uidValidity > account.getLastUidValidity()) {
+            if (uidValidity > wallSeconds && uidValidity <= wallSeconds + MAX_WAIT_SECONDS) {
+                throw Refusal.TOO_EARLY.createException(
+                        "UIDVALIDITY " + uidValidity + " is ahead of the Unix time " + wallSeconds);
+            }
+            account.setLastUidValidity(uidValidity);
+        }
+        return uidValidity;
+    }
 
     private void claimName(FolderPath path, long folderId) {
         if (Tables.getFolderName(transaction, path).getFolderId() != 0) {

@@ -13,8 +13,8 @@ public enum Refusal {
     /** The ACL of a shared folder does not allow the command. The server checks this before it calls the procedure. */
     RIGHT_MISSING,
     OVER_QUOTA,
-/** A new UIDVALIDITY needs the group's token in {@code observed_reset_token}, and a later {@code wall_millis}. */
-TOO_EARLY;
+    /** A new UIDVALIDITY needs the group's token in {@code observed_reset_token}, and a later {@code wall_millis}. */
+    TOO_EARLY;
 
     public boolean isCauseOf(KopraException exception) {
         return exception.getError().getRefusalCode().equals(name());

@@ -49,6 +49,22 @@ public final class Backup {
         return index;
     }
 
+    /** Throws unless each index is intact, and {@code packSizes} has each of its packs with the recorded size. */
+    void checkIndexesAndPacks(Map<Long, Long> packSizes) {
+        for (Partition partition : listPartitions()) {
+            PartitionIndex index = readIndex(partition.index());
+            if (!index.getGroupsList().stream()
+                            .allMatch(group -> packSizes.keySet().containsAll(group.getPackIdsList()))
+                    || index.getPacksList().stream()
+                            .anyMatch(pack -> packSizes.getOrDefault(pack.getPackId(), -1L) != pack.getSizeBytes())) {
+                throw BackupException.createDamageException(
+                        repository.store(),
+                        "a pack of index %d of backup %s is missing or damaged"
+                                .formatted(partition.index(), manifest.getBackupId()));
+            }
+        }
+    }
+
     public @Nullable GroupEntry findGroup(String groupId) {
         int partition = Shards.computeShard(groupId, manifest.getShardCount()) / manifest.getShardsPerPartition();
         Map<String, GroupEntry> entries = entriesByPartition.getIfPresent(partition);

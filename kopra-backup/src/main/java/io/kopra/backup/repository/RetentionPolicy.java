@@ -1,13 +1,16 @@
 package io.kopra.backup.repository;
 
 import io.kopra.api.proto.BackupManifest;
+import io.kopra.backup.storage.BackupException;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -15,21 +18,47 @@ import java.util.Set;
  * Days are in UTC, and weeks start on Monday. It reads no clock, so a pause in backups deletes nothing more.
  */
 public record RetentionPolicy(int dailyCount, int weeklyCount) {
-    /** Both lists are in ascending order. */
-    public record Selection(List<String> keptBackupIds, List<String> deletedBackupIds) {}
+    /** The lists are in ascending order. {@code unknownBackupIds} have the cluster's id, but may be of a disk copy. */
+    public record Selection(List<String> keptBackupIds, List<String> deletedBackupIds, List<String> unknownBackupIds) {
+        /** Throws if a kept backup is damaged, since a deleted one may then be the only intact backup of its period. */
+        public void checkKeptBackups(Repository repository) {
+            if (deletedBackupIds.isEmpty()) {
+                return;
+            }
+            Set<String> finishedIds = repository.readCatalog().finishedIds();
+            Map<Long, Long> packSizes = new HashMap<>(repository.listPackSizes());
+            repository.listNumbers(Repository.DAMAGED).forEach(packSizes::remove);
+            for (String backupId : keptBackupIds) {
+                if (finishedIds.contains(backupId)) {
+                    try {
+                        repository.openBackup(backupId).checkIndexesAndPacks(packSizes);
+                    } catch (BackupException exception) {
+                        throw new BackupException(
+                                exception.getCode(),
+                                "Deleted nothing, because backup %s would be kept; repair or delete it. %s"
+                                        .formatted(backupId, exception.getMessage()));
+                    }
+                }
+            }
+        }
+    }
 
-    /** Omits {@code omittedIds}, other clusters' backups, and those with an unreadable manifest. Keeps an unfinished backup that may be running. */
-    public Selection selectBackups(Repository repository, String clusterId, Set<String> omittedIds) {
+    /** Omits other clusters' backups, and those with an unreadable manifest. Keeps an unfinished backup that may be running. */
+    public Selection selectBackups(Repository repository, String clusterId, Set<String> ownIds) {
         Repository.Catalog catalog = repository.readCatalog();
         List<String> keptIds = new ArrayList<>();
         List<String> deletedIds = new ArrayList<>();
+        List<String> unknownIds = new ArrayList<>();
         Set<LocalDate> days = new HashSet<>();
         Set<LocalDate> weeks = new HashSet<>();
         for (String backupId : catalog.ids().reversed()) {
             BackupManifest manifest = repository.findIntactManifest(catalog, backupId);
-            if (manifest == null
-                    || omittedIds.contains(backupId)
-                    || !manifest.getClusterId().equals(clusterId)) {
+            if (manifest == null || !manifest.getClusterId().equals(clusterId)) {
+
+                continue;
+            }
+            if (!ownIds.contains(backupId)) {
+                unknownIds.add(backupId);
                 continue;
             }
             boolean isKept = days.isEmpty();
@@ -40,6 +69,9 @@ public record RetentionPolicy(int dailyCount, int weeklyCount) {
             }
             (isKept ? keptIds : deletedIds).add(backupId);
         }
-        return new Selection(List.copyOf(keptIds.reversed()), List.copyOf(deletedIds.reversed()));
+        return new Selection(
+                List.copyOf(keptIds.reversed()),
+                List.copyOf(deletedIds.reversed()),
+                List.copyOf(unknownIds.reversed()));
     }
 }

@@ -25,8 +25,8 @@ class RetentionPolicyTest {
             repository.finishBackup(startBackup("own", day + "T23:59"));
         }
 
-        RetentionPolicy.Selection selection =
-                new RetentionPolicy(dailyCount, weeklyCount).selectBackups(repository, "own", Set.of());
+        RetentionPolicy.Selection selection = new RetentionPolicy(dailyCount, weeklyCount)
+                .selectBackups(repository, "own", repository.readCatalog().ids());
 
         assertThat(selection.keptBackupIds())
                 .allMatch(backupId -> backupId.contains("-235900-"))
@@ -48,27 +48,40 @@ class RetentionPolicyTest {
         String runningId = startBackup("own", "05T00:00").getBackupId();
         repository.finishBackup(startBackup("other", "06T00:00"));
 
-        assertThat(new RetentionPolicy(1, 0).selectBackups(repository, "own", Set.of()))
-                .isEqualTo(new RetentionPolicy.Selection(List.of(latest.getBackupId(), runningId), List.of(stoppedId)));
+        assertThat(new RetentionPolicy(1, 0)
+                        .selectBackups(
+                                repository, "own", repository.readCatalog().ids()))
+                .isEqualTo(new RetentionPolicy.Selection(
+                        List.of(latest.getBackupId(), runningId), List.of(stoppedId), List.of()));
     }
 
     @Test
     void backupOfADiskCopyDisplacesNoBackupOfTheCluster() {
-        List<BackupManifest> manifests = new ArrayList<>();
-        for (String time : List.of("01T00:00", "02T00:00", "02T01:00")) {
-            manifests.add(startBackup("own", time));
-            repository.finishBackup(manifests.getLast());
+        // The cluster has made the first and the third backup, and its map has only the run id of the third.
+        List<String> ids = new ArrayList<>();
+        for (String time : List.of("01T00:00", "01T01:00", "02T00:00", "02T01:00")) {
+            BackupManifest manifest = startBackup("own", time).toBuilder()
+                    .addAllAncestorBackupIds(ids.stream().limit(1).toList())
+                    .build();
+            repository.finishBackup(manifest);
+            ids.add(manifest.getBackupId());
         }
         ShardMap.Builder shardMap = ShardMap.newBuilder().setClusterId("own");
-        shardMap.getBackupBuilder().addRecentCutRunIds(manifests.get(1).getRunId());
+        shardMap.getBackupBuilder()
+                .addRecentCutRunIds(repository
+                        .findIntactManifest(repository.readCatalog(), ids.get(2))
+                        .getRunId());
 
-        Set<String> divergentIds = DivergentBackups.listBackupIds(repository, shardMap.build());
+        Set<String> ownIds = BackupLineage.listOwnIds(repository, repository.readCatalog(), shardMap.build());
 
-        assertThat(divergentIds).containsExactly(manifests.get(2).getBackupId());
-        assertThat(new RetentionPolicy(1, 0).selectBackups(repository, "own", divergentIds))
+        assertThat(new RetentionPolicy(1, 0).selectBackups(repository, "own", ownIds))
                 .isEqualTo(new RetentionPolicy.Selection(
-                        List.of(manifests.get(1).getBackupId()),
-                        List.of(manifests.get(0).getBackupId())));
+                        List.of(ids.get(2)), List.of(ids.get(0)), List.of(ids.get(1), ids.get(3))));
+        assertThat(BackupLineage.listOwnIds(
+                        repository,
+                        repository.readCatalog(),
+                        shardMap.clearBackup().build()))
+                .isEmpty();
     }
 
     private BackupManifest startBackup(String clusterId, String dayAndTime) {

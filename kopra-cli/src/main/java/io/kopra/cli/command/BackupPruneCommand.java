@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.gson.JsonObject;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.repository.BackupDeleter;
-import io.kopra.backup.repository.DivergentBackups;
+import io.kopra.backup.repository.BackupLineage;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.repository.RetentionPolicy;
 import io.kopra.backup.storage.BackupException;
@@ -54,10 +54,19 @@ final class BackupPruneCommand implements KopraCommand {
                     BackupOptions.createControl(admin, connection.getTimeout()).fetchCurrentMap();
             String clusterId = shardMap.getClusterId();
             RetentionPolicy.Selection selection = new RetentionPolicy(dailyCount, weeklyCount)
-                    .selectBackups(repository, clusterId, DivergentBackups.listBackupIds(repository, shardMap));
+                    .selectBackups(
+                            repository,
+                            clusterId,
+                            BackupLineage.listOwnIds(repository, repository.readCatalog(), shardMap));
             if (selection.keptBackupIds().isEmpty()) {
                 throw new BackupException(
-                        "NOT_FOUND", "%s has no backup of cluster %s".formatted(repository.store(), clusterId));
+                        "NOT_FOUND",
+                        "%s has no backup of which cluster %s has a record".formatted(repository.store(), clusterId));
+            }
+            selection.checkKeptBackups(repository);
+            if (!selection.unknownBackupIds().isEmpty()) {
+                terminal.printProgress(
+                        "Skipping the backups of which the cluster has no record: " + selection.unknownBackupIds());
             }
             List<String> deletedIds = selection.deletedBackupIds();
             JsonObject json = Json.convertToObject(selection);

@@ -10,7 +10,7 @@ import io.kopra.backup.ClusterControl;
 import io.kopra.backup.RestoreRunIds;
 import io.kopra.backup.TaskRunner;
 import io.kopra.backup.repository.Backup;
-import io.kopra.backup.repository.DivergentBackups;
+import io.kopra.backup.repository.BackupLineage;
 import io.kopra.backup.repository.LatestBackups;
 import io.kopra.backup.repository.Repository;
 import io.kopra.cli.framework.CommandError;
@@ -136,15 +136,15 @@ final class BackupRestoreCommand implements KopraCommand {
         }
     }
 
-    /** Takes no earlier backup in place of a divergent one, which is the right one if the cluster's disks were rolled back. */
+    /** Takes no earlier backup in place of an unknown one, which is the right one if the cluster's disks were rolled back. */
     private static Backup openLatestBackup(Repository repository, ClusterControl control) {
         Backup backup = new LatestBackups(repository)
                 .openClusterBackup(control.getShardMap().getClusterId());
         String latestId = backup.getManifest().getBackupId();
         checkArgument(
-                !DivergentBackups.listBackupIds(repository, control.fetchCurrentMap())
+                BackupLineage.listOwnIds(repository, repository.readCatalog(), control.fetchCurrentMap())
                         .contains(latestId),
-                "The latest backup, %s, is of a copy of this cluster, or of a history that it has lost. Pass --backup ID",
+                "The cluster has no record of the latest backup, %s, which may be of a disk copy or a lost history. Pass --backup ID",
                 latestId);
         return backup;
     }

@@ -211,6 +211,35 @@ class BackupRepositoryTest {
         }
     }
 
+    @Test
+    void pruneDeletesNothingIfAKeptBackupIsDamaged() throws IOException {
+        JsonObject earlier = cluster.runBackupCommand(0, "create", repository);
+        List<Path> earlierFiles = listPacksAndIndexes();
+        addToCount("account1", 5);
+        cluster.runBackupCommand(0, "create", repository);
+        List<Path> laterFiles = listPacksAndIndexes().stream()
+                .filter(file -> !earlierFiles.contains(file))
+                .toList();
+
+        for (Path indexOrPack : List.of(laterFiles.getFirst(), laterFiles.getLast())) {
+            byte[] bytes = Files.readAllBytes(indexOrPack);
+            Files.write(indexOrPack, new byte[1]);
+            assertThat(cluster.runBackupCommand(1, "prune", repository, "--keep-daily=1")
+                            .toString())
+                    .contains("Deleted nothing");
+            Files.write(indexOrPack, bytes);
+        }
+
+        cluster.runOffline(0, "verify", repository, formatIdOption(earlier));
+    }
+
+    private List<Path> listPacksAndIndexes() throws IOException {
+        try (Stream<Path> indexes = Files.walk(root.resolve("indexes"));
+                Stream<Path> packs = Files.walk(root.resolve("packs"))) {
+            return Stream.concat(indexes, packs).filter(Files::isRegularFile).toList();
+        }
+    }
+
     /** In a full repository, the removal of the started manifest is the first step of a delete. */
     @Test
     void backupAfterAnInterruptedDeleteOfTheLatestOneIsIncremental() throws IOException {

@@ -103,7 +103,9 @@ record GroupListing(NodeRuntime runtime, Topology topology, ReplicaCache replica
                             || request.getOnlyWithBeforeImages()
                             || request.hasShards())
                     && isSelected
-                    && (!request.getOnlyWithStagedRows() || state.getStagingStartPosition() != 0)
+                    && (!request.getOnlyWithStagedRows()
+                            || state.getStagingStartPosition() != 0
+                            || state.hasMessageStaging())
                     && (!request.getOnlyWithBeforeImages() || state.getCut().getHasSavedRows())) {
                 page.addGroupsBuilder()
                         .setGroupId(StoreKeys.parseGroupId(key))

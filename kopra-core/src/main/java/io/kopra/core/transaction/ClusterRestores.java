@@ -7,11 +7,13 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ExportedMessage;
 import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.MessageStaging;
 import io.kopra.core.proto.StoredDeadLetter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,11 @@ import org.jspecify.annotations.Nullable;
  * messages that it removes from the outboxes are gone, even if they are in the network or on a former leader.
  */
 final class ClusterRestores {
+    static final Response ENQUEUING_UNFINISHED = Response.newBuilder()
+            .setError(KopraException.createError(
+                    ErrorCode.OUTCOME_UNKNOWN, "The group is enqueuing its restored messages; resend the commit"))
+            .build();
+
     private static final RequestError DELIVERIES_PAUSED = KopraException.createError(
             ErrorCode.UNAVAILABLE, "No message is applied while the cluster is being restored");
     private static final RequestError GROUP_RESTORING =
@@ -84,23 +91,58 @@ final class ClusterRestores {
         }
     }
 
-    /** Messages and dead letters get new sequences, and keep the authority of their first sender. */
+    /** The queues change with the rows, at the last chunk, so a cancelled restore leaves both as they were. */
     static void restoreQueues(RestoreChunk chunk, EntryBuilder entry) {
         GroupState.Builder state = entry.getState();
         if (chunk.getChunkIndex() == 0) {
-            // A restore into an empty cluster would otherwise leave five range tombstones for each group.
-            QUEUE_SPACES.stream()
-                    .filter(space -> hasRows(space, entry))
-                    .forEach(space -> entry.addMutation(space.createRangeDelete(KeyRanges.ALL_KEYS)));
-            state.clearOutboxMessageCount()
-                    .clearFirstOutboxPosition()
-                    .clearLastOutboxPosition()
-                    .clearDeadLetterCount();
-            state.clearUsesQueues();
+            state.setMessageStaging(MessageStaging.getDefaultInstance());
         }
-        state.setUsesQueues(state.getUsesQueues() || chunk.getUsesQueues());
-        for (int index = 0; index < chunk.getMessagesCount(); index++) {
-            ExportedMessage message = chunk.getMessages(index);
+        if (!state.hasMessageStaging()) {
+            // Release 0.5.0 has begun this restore, and cleared the queues at its first chunk.
+            enqueueMessages(chunk.getMessagesList(), entry);
+        } else {
+            MessageStaging.Builder staging = state.getMessageStagingBuilder();
+            staging.setUsesQueues(staging.getUsesQueues() || chunk.getUsesQueues());
+            if (chunk.getIsLast()) {
+                clearQueues(entry);
+                state.setUsesQueues(staging.getUsesQueues());
+            }
+            if (chunk.getIsLast() && staging.getRowCount() == 0) {
+                state.clearMessageStaging();
+                enqueueMessages(chunk.getMessagesList(), entry);
+            } else {
+                staging.setIsEnqueuing(chunk.getIsLast());
+                StagedMessages.stageMessages(chunk.getMessagesList(), entry);
+            }
+        }
+        state.setIsRestoringQueues(!chunk.getIsLast());
+        if (chunk.getIsLast()) {
+            state.setGeneration(chunk.getGeneration());
+        }
+    }
+
+    /** Takes the place of any call while {@link StagedMessages#isEnqueuing}. The caller resends its call. */
+    static Evaluation enqueueStagedMessages(EntryBuilder entry) {
+        enqueueMessages(StagedMessages.removeNextRow(entry), entry);
+        return entry.buildAppend(ENQUEUING_UNFINISHED);
+    }
+
+    private static void clearQueues(EntryBuilder entry) {
+        // A restore into an empty cluster would otherwise leave five range tombstones for each group.
+        QUEUE_SPACES.stream()
+                .filter(space -> hasRows(space, entry))
+                .forEach(space -> entry.addMutation(space.createRangeDelete(KeyRanges.ALL_KEYS)));
+        entry.getState()
+                .clearOutboxMessageCount()
+                .clearFirstOutboxPosition()
+                .clearLastOutboxPosition()
+                .clearDeadLetterCount();
+    }
+
+    /** Messages and dead letters get new sequences, and keep the authority of their first sender. */
+    private static void enqueueMessages(List<ExportedMessage> messages, EntryBuilder entry) {
+        for (int index = 0; index < messages.size(); index++) {
+            ExportedMessage message = messages.get(index);
             Authority authority = Authority.newBuilder()
                     .setGroupPrefix(message.getGroupPrefix())
                     .setIsPrivileged(message.getIsPrivileged())
@@ -116,10 +158,6 @@ final class ClusterRestores {
                         index,
                         entry);
             }
-        }
-        state.setIsRestoringQueues(!chunk.getIsLast());
-        if (chunk.getIsLast()) {
-            state.setGeneration(chunk.getGeneration());
         }
     }
 

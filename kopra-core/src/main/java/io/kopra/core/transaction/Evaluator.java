@@ -138,6 +138,9 @@ public final class Evaluator {
     }
 
     private Evaluation decideCall(Call call, EvaluationContext context, @Nullable RequestError refusal) {
+        if (StagedMessages.isEnqueuing(context.state())) {
+            return ClusterRestores.enqueueStagedMessages(new EntryBuilder(context, call));
+        }
         RequestError restoreRefusal = ClusterRestores.findRefusal(call, context.state());
         if (restoreRefusal != null) {
             return createAnswer(context, restoreRefusal);
@@ -225,6 +228,9 @@ public final class Evaluator {
         // receipts.
         if (!commit.hasRestoreChunk()) {
             Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);
+        }
+        if (StagedMessages.isEnqueuing(entry.getState())) {
+            return entry.buildAppend(ClusterRestores.ENQUEUING_UNFINISHED);
         }
         return entry.getState().getLastDeletion().getPosition() == recordedResponse.getPosition()
                 ? buildDeletion(entry, recordedResponse)

@@ -14,7 +14,7 @@ import io.kopra.core.proto.GroupState;
 
 /**
  * The commits of a restore (journal/backup.md). Chunks fill the group's unused user row space, and the last one
- * exchanges the two spaces, so the switch has a constant size. The only row of {@link RowSpace#RESTORE} names the next
+ * exchanges the two spaces, so the switch has a constant size. The first row of {@link RowSpace#RESTORE} names the next
  * chunk; the staging space is empty whenever that row is absent.
  */
 final class Restores {
@@ -79,6 +79,8 @@ final class Restores {
         }
         if (chunk.getGeneration() != 0) {
             ClusterRestores.restoreQueues(chunk, entry);
+        } else if (chunk.getIsLast()) {
+            StagedMessages.discardMessages(entry);
         }
         return chunk.getIsLast() ? COMPLETE : Counters.encodeCounter(chunk.getChunkIndex() + 1);
     }
@@ -104,6 +106,7 @@ final class Restores {
         GroupState state = entry.getContext().state();
         entry.addMutation(RowSpace.getStagingSpace(state).createRangeDelete(KeyRanges.ALL_KEYS));
         entry.addMutation(RowSpace.getStagingIdSpace(state).createRangeDelete(KeyRanges.ALL_KEYS));
+        StagedMessages.discardMessages(entry);
     }
 
     /** Ends an unfinished restore, if there is one. */

@@ -30,7 +30,7 @@ public enum RowSpace {
     HIGH_WATER_MARKS(7),
     /** From the position and index that stored a refused message to a {@code StoredDeadLetter}. */
     DEAD_LETTERS(8),
-    /** One row that describes the restore in progress. */
+    /** One row that describes the restore in progress, and its {@link StagedMessages}. */
     RESTORE(9),
     /** The transaction records of the backup that {@link #USER} was restored from, or is being staged from. */
     RESTORED_IDS(10),

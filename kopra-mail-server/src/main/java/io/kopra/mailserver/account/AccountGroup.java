@@ -1,7 +1,6 @@
 package io.kopra.mailserver.account;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.KopraException;
@@ -28,6 +27,7 @@ import io.kopra.mailstore.proto.AccountCall;
 import io.kopra.mailstore.proto.AccountResult;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -195,25 +195,29 @@ public final class AccountGroup implements ReadTransaction {
     }
 
     /** Repeats {@code call} in the next second while it is {@link Refusal#TOO_EARLY}. */
-private CommitOutcome submitCall(AccountCall.Builder call) {
-call.setQuotaBytes(storage.quotaBytes()).addAllFollowUpQueries(followUpQueries);
-while (true) {
-ByteString argument = call.setWallMillis(System.currentTimeMillis()).build().toByteString();
-CommitOutcome outcome = client.callProcedure(groupId, AccountProcedure.NAME, argument, storage.timeout());
-if (!(outcome instanceof CommitOutcome.Refused refused && refused.error().getRefusalCode().equals(Refusal.TOO_EARLY.name()))) {
-return outcome;
-}
-ReadRequest request = ReadRequest.newBuilder().addQueries(Tables.ACCOUNT.createGetQuery()).build();
-Response response = recordFailure(() -> client.executeRead(groupId, request, storage.timeout()));
-// A return to position 0 needs a recovery or a restart of nodes, which itself takes over a second.
-if (response.getPosition() != 0 || call.hasObservedResetToken()) {
-Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1_000 - System.currentTimeMillis() % 1_000));
-}
-call.setObservedResetToken(response.getResetToken());
-}
-}
+    private CommitOutcome submitCall(AccountCall.Builder call) {
+        call.setQuotaBytes(storage.quotaBytes()).addAllFollowUpQueries(followUpQueries);
+        while (true) {
+            ByteString argument =
+                    call.setWallMillis(System.currentTimeMillis()).build().toByteString();
+            CommitOutcome outcome = client.callProcedure(groupId, AccountProcedure.NAME, argument, storage.timeout());
+            if (!(outcome instanceof CommitOutcome.Refused refused
+                    && refused.error().getRefusalCode().equals(Refusal.TOO_EARLY.name()))) {
+                return outcome;
+            }
+            ReadRequest request = ReadRequest.newBuilder()
+                    .addQueries(Tables.ACCOUNT.createGetQuery())
+                    .build();
+            Response response = recordFailure(() -> client.executeRead(groupId, request, storage.timeout()));
+            // A return to position 0 needs a recovery or a restart of nodes, which itself takes over a second.
+            if (response.getPosition() != 0 || call.hasObservedResetToken()) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1_000 - System.currentTimeMillis() % 1_000));
+            }
+            call.setObservedResetToken(response.getResetToken());
+        }
+    }
 
-private CommitOutcome.Committed requireCommitted(CommitOutcome outcome) {
+    private CommitOutcome.Committed requireCommitted(CommitOutcome outcome) {
         if (isInCommand) {
             hasUnknownOutcome |= outcome instanceof CommitOutcome.Unknown;
             hasCommitted |= outcome instanceof CommitOutcome.Committed;

@@ -1,6 +1,5 @@
 package io.kopra.mailserver.imap;
 
-import java.util.function.BooleanSupplier;
 import io.kopra.mailserver.account.MailAccount;
 import io.kopra.mailserver.account.SessionAccounts;
 import io.kopra.mailserver.james.Conversions;
@@ -8,6 +7,7 @@ import io.kopra.mailserver.net.Connection;
 import io.kopra.mailstore.proto.FolderPath;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.apache.james.imap.api.ImapConstants;
 import org.apache.james.imap.api.message.request.ImapRequest;
@@ -26,8 +26,9 @@ record CommandContext(
         SocketSession session,
         ResponseWriter writer,
         SessionAccounts accounts,
-        ImapProcessor processor, BooleanSupplier isLoginRevoked) {
-static final String LOGIN_REVOKED = "The user has been removed, or has another password";
+        ImapProcessor processor,
+        BooleanSupplier isLoginRevoked) {
+    static final String LOGIN_REVOKED = "The user has been removed, or has another password";
 
     /** Returns the empty string before authentication. */
     String getUser() {

@@ -68,12 +68,12 @@ final class IdleCommand {
         try {
             while (!isDone) {
                 wakeups.drainPermits();
-if (context.isLoginRevoked().getAsBoolean()) {
-context.writer().respond(Responses.createBye(CommandContext.LOGIN_REVOKED));
-context.writer().flush();
-context.connection().abortConnection();
-return;
-}
+                if (context.isLoginRevoked().getAsBoolean()) {
+                    context.writer().respond(Responses.createBye(CommandContext.LOGIN_REVOKED));
+                    context.writer().flush();
+                    context.connection().abortConnection();
+                    return;
+                }
                 boolean isSynchronized = reportChanges(selected);
                 context.writer().flush();
                 if (!isDone

@@ -1,6 +1,5 @@
 package io.kopra.mailserver.imap;
 
-import java.util.function.BooleanSupplier;
 import io.kopra.api.StreamedValue;
 import io.kopra.mailserver.account.SessionAccounts;
 import io.kopra.mailserver.james.JamesRuntime;
@@ -12,6 +11,7 @@ import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.apache.james.imap.api.ImapConfiguration;
 import org.apache.james.imap.api.ImapMessage;
 import org.apache.james.imap.api.ImapSessionState;
@@ -41,13 +41,19 @@ public final class ImapConnection {
     private final SocketSession session;
     private final ResponseWriter writer;
     private final CommandContext context;
-private final CommandExecutor executor;
+    private final CommandExecutor executor;
 
-    public ImapConnection(Connection connection, SessionAccounts accounts, KopraMailboxManager manager, BooleanSupplier isLoginRevoked) { this.connection = connection;
+    public ImapConnection(
+            Connection connection,
+            SessionAccounts accounts,
+            KopraMailboxManager manager,
+            BooleanSupplier isLoginRevoked) {
+        this.connection = connection;
         this.session = new SocketSession(connection);
         this.writer = new ResponseWriter(connection);
-        this.context = new CommandContext(connection, session, writer, accounts, createProcessor(accounts, manager), isLoginRevoked);
-this.executor = new CommandExecutor(context);
+        this.context = new CommandContext(
+                connection, session, writer, accounts, createProcessor(accounts, manager), isLoginRevoked);
+        this.executor = new CommandExecutor(context);
     }
 
     public void serveCommands() throws IOException {
@@ -80,7 +86,9 @@ this.executor = new CommandExecutor(context);
         try (RequestReader reader = new RequestReader(connection, isAuthenticated)) {
             ImapMessage message = DECODER.decode(reader, session);
             reader.finishCommand();
-if (context.isLoginRevoked().getAsBoolean()) { throw new ProtocolException(CommandContext.LOGIN_REVOKED); }
+            if (context.isLoginRevoked().getAsBoolean()) {
+                throw new ProtocolException(CommandContext.LOGIN_REVOKED);
+            }
             switch (message) {
                 case ImapRequest request -> executor.executeCommand(request);
                 case StatusResponse error

@@ -75,3 +75,13 @@ Each idle group kept its position, each acknowledged write survived, and three r
 After all nodes were killed and their sync watermarks deleted, current reads of all groups changed no position, id or reset token.
 Two boots from one copy with one frozen wall clock both committed position 2, and a write on the first one's pair got `STALE_POSITION`.
 The cost in throughput was not measured.
+
+## Cost under sustained load
+
+`mail` at 120,000 a second on 200,000 groups for 60 s, alternating on a 32-core machine, in transactions per core-second. The new build has
+history ids and the other fixes of lost data of that time. Every run verified.
+
+| Build | Run 1 | Run 2, on a contended host | Run 3 |
+|---|---|---|---|
+| 0.5.0 | 16,487 | 12,277, none failed | 17,165 |
+| b8f5ec6c | 16,254 | 10,872, and 43,421 failed | 16,390 |

@@ -37,6 +37,20 @@ scrubber if it is idle. So the orphans of an idle group stay until the scrubber'
 
 Rejected: exporting the index in backups. Earlier backups lack it, and a client's own restore chunks could carry wrong counts.
 
+## References inside other values
+
+A program of 0.5.0 could attach a value, and then overwrite the row with a record that contains the reference. The first sweep took such
+chunks for orphans, so the upgrade lost them. Now the first count of a group, after an upgrade or a restore, searches every value for the
+reference's prefix, and puts a retention row for each stored value that it finds. Sweeps skip those. A whole reference ends the retention.
+
+| Option, compared by reasoning | Result |
+|---|---|
+| Never sweep chunks of format 6 | Attachments that users deleted with `deleteRow` are never erased |
+| Skip the sweep of a group that contains the prefix anywhere | One mail with those bytes stops the erasure of a mailbox's attachments |
+| Search in every count | A mass delete keeps attachments that a change log mentions |
+
+A reference that is compressed, encoded or stored elsewhere leaves the same rows as a deleted one, so no migration can tell the two apart.
+
 ## Rules that the model needed
 
 - **Any put of a reference attaches the upload.** Otherwise a row that got its reference from `putValue` would dangle when the upload expires.

@@ -12,6 +12,7 @@ public final class UploadKeys {
     private static final Key MARKER_PREFIX = PREFIX.appendElements(0);
     private static final Key CHUNK_PREFIX = PREFIX.appendElements(1);
     private static final Key SIZE_PREFIX = PREFIX.appendElements(2);
+    private static final Key RETENTION_PREFIX = PREFIX.appendElements(3);
 
     public static final KeyRange ALL_KEYS = PREFIX.getPrefixRange();
     public static final KeyRange MARKER_KEYS = MARKER_PREFIX.getPrefixRange();
@@ -47,6 +48,11 @@ public final class UploadKeys {
     /** Returns the key of the counter of the bytes that an unattached upload has stored. */
     public static Key createSizeKey(TransactionId uploadId) {
         return SIZE_PREFIX.appendElements(uploadId.bytes());
+    }
+
+    /** Returns the key of the empty row that keeps chunks which no row has as its whole value. */
+    public static Key createRetentionKey(TransactionId uploadId) {
+        return RETENTION_PREFIX.appendElements(uploadId.bytes());
     }
 
     /** Returns the upload that has {@code reservedKey} as its marker, its size counter or a chunk, or null if none can. */

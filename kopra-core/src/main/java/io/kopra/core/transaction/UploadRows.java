@@ -80,7 +80,24 @@ final class UploadRows {
         addMutation(Mutations.createDelete(UploadKeys.createSizeKey(uploadId).bytes()));
     }
 
+    boolean isRetained(TransactionId uploadId) {
+        return rows.getValue(UploadKeys.createRetentionKey(uploadId).bytes()) != null;
+    }
+
+    /** Excludes the chunks from sweeps, until a row has their reference as its whole value. */
+    void retainChunks(TransactionId uploadId) {
+        addMutation(Mutations.createPut(UploadKeys.createRetentionKey(uploadId).bytes(), ByteString.EMPTY));
+    }
+
+    void endRetention(TransactionId uploadId) {
+        if (isRetained(uploadId)) {
+            addMutation(Mutations.createDelete(
+                    UploadKeys.createRetentionKey(uploadId).bytes()));
+        }
+    }
+
     void deleteChunks(TransactionId uploadId) {
+        endRetention(uploadId);
         addMutation(Mutations.createDeleteRange(
                 UploadKeys.createChunkPrefix(uploadId).getPrefixRange()));
     }

@@ -1,5 +1,7 @@
 package io.kopra.core.transaction;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.protobuf.ByteString;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Limits;
@@ -45,18 +47,23 @@ public final class ValueIndexBuilder {
     /** Moves a group out of {@code VALUES_UNCHECKED}, with at most one read. */
     static void checkForValues(EntryBuilder entry) {
         EvaluationContext context = entry.getContext();
-        ValueIndex.resetIndex(
+        startFirstCount(
                 !ValueTracker.hasNoValues(context) && hasUploadRows(RowSpace.getUserSpace(context.state()), entry),
                 entry);
     }
 
     /** Replaces the index in the entry of {@code lastChunk}. A backup has no index. */
     static void resetForRestore(RestoreChunk lastChunk, EntryBuilder entry) {
-        ValueIndex.resetIndex(
+        startFirstCount(
                 lastChunk.getRowsList().stream().anyMatch(row -> UploadKeys.isReserved(row.getKey()))
                         || hasUploadRows(
                                 RowSpace.getStagingSpace(entry.getContext().state()), entry),
                 entry);
+    }
+
+    private static void startFirstCount(boolean hasValues, EntryBuilder entry) {
+        ValueIndex.resetIndex(hasValues, entry);
+        entry.getState().setRetainsEmbeddedValues(hasValues);
     }
 
     /** Evaluates a {@code ValueIndexStep}. */
@@ -77,14 +84,15 @@ public final class ValueIndexBuilder {
         boolean hasValues = !index.isEmpty() || uploads.findFirstRow(UploadKeys.MARKER_KEYS) != null;
         entry.getState()
                 .setValueIndexPhase(hasValues ? ValueIndexPhase.VALUES_INDEXED : ValueIndexPhase.VALUES_ABSENT)
-                .clearValueIndexCursor();
+                .clearValueIndexCursor()
+                .clearRetainsEmbeddedValues();
     }
 
     private static boolean hasUploadRows(RowSpace space, EntryBuilder entry) {
         return new UploadRows(space, entry).findFirstRow(UploadKeys.ALL_KEYS) != null;
     }
 
-    /** Indexes one page of user rows, whose keys cannot overflow the index. It reads no chunk. */
+    /** Indexes one page of user rows, whose keys cannot overflow the index. */
     private void countReferences() {
         entry.reserveBytes(Limits.MAX_PAGE_BYTES + (long) Limits.MAX_VALUE_BYTES);
         ByteString cursor = state.getValueIndexCursor();
@@ -94,7 +102,16 @@ public final class ValueIndexBuilder {
                         cursor, isBelowUploads ? UploadKeys.ALL_KEYS.getStart() : ByteString.EMPTY))
                 .build();
         QueryResult page = new RowSpaceReader(userSpace, entry.getContext().rows()).scanRows(scan);
+        long readChunkCount = 0;
         for (Row row : page.getRowsList()) {
+            if (readChunkCount * StreamedValue.CHUNK_BYTES >= MAX_SWEPT_BYTES) {
+                state.setValueIndexCursor(row.getKey());
+                index.writeChanges();
+                return;
+            }
+            if (state.getRetainsEmbeddedValues() && !StreamedValue.isReference(row.getValue())) {
+                readChunkCount += retainEmbeddedValues(row.getValue());
+            }
             if (StreamedValue.isReference(row.getValue()) && index.putReference(row.getKey(), row.getValue())) {
                 TransactionId uploadId =
                         StreamedValue.decodeReference(row.getValue()).uploadId();
@@ -116,6 +133,26 @@ public final class ValueIndexBuilder {
         index.writeChanges();
     }
 
+    /** Retains the stored values whose references are inside {@code rowValue}, and returns their count. */
+    private int retainEmbeddedValues(ByteString rowValue) {
+        String bytes = rowValue.toString(ISO_8859_1);
+        String prefix = StreamedValue.KEY_PREFIX.bytes().toString(ISO_8859_1);
+        int retainedCount = 0;
+        for (int offset = bytes.indexOf(prefix); offset >= 0; offset = bytes.indexOf(prefix, offset + 1)) {
+            int idOffset = offset + prefix.length();
+            if (idOffset + TransactionId.SIZE_BYTES > rowValue.size()) {
+                break;
+            }
+            TransactionId uploadId =
+                    new TransactionId(rowValue.substring(idOffset, idOffset + TransactionId.SIZE_BYTES));
+            if (!uploads.isRetained(uploadId) && !uploads.hasMarker(uploadId) && uploads.hasChunks(uploadId)) {
+                uploads.retainChunks(uploadId);
+                retainedCount++;
+            }
+        }
+        return retainedCount;
+    }
+
     private void sweepChunks() {
         entry.reserveBytes(Limits.MAX_VALUE_BYTES);
         for (long readBytes = 0; readBytes < MAX_SWEPT_BYTES; ) {
@@ -131,7 +168,9 @@ public final class ValueIndexBuilder {
                 state.setValueIndexCursor(KeyRanges.computeSuccessor(chunk.getKey()));
                 continue;
             }
-            if (index.readUsage(uploadId).getReferenceCount() == 0 && !uploads.hasMarker(uploadId)) {
+            if (index.readUsage(uploadId).getReferenceCount() > 0) {
+                uploads.endRetention(uploadId);
+            } else if (!uploads.hasMarker(uploadId) && !uploads.isRetained(uploadId)) {
                 uploads.deleteChunks(uploadId);
             }
             state.setValueIndexCursor(

@@ -173,6 +173,27 @@ class StreamedValuesTest {
     }
 
     @Test
+    void keepsAValueOfFormat6WhoseReferenceIsInsideAnotherValue() {
+        StreamedValue embeddedValue = createValue();
+        ByteString record = CHUNK.concat(embeddedValue.encodeReference()).concat(StreamedValue.KEY_PREFIX.bytes());
+        convertToFormat6(List.of(
+                createChunkPut(embeddedValue),
+                createChunkPut(createValue()),
+                Mutations.createPut(ByteString.copyFromUtf8("record"), record)));
+
+        finishIndex();
+        assertThat(listStoredIds()).containsExactly(embeddedValue.uploadId());
+        assertSuccess(group.restoreBackup(group.createBackup().clearTransactionRows()));
+        finishIndex();
+        assertThat(listStoredIds()).containsExactly(embeddedValue.uploadId());
+
+        Mutation put = createReferencePut("a", embeddedValue);
+        assertSuccess(commitMutations(put));
+        assertSuccess(commitMutations(Mutations.createDelete(put.getPut().getKey())));
+        assertThat(group.listStoredRows(RowSpace.getUserSpace(group.state))).hasSize(1);
+    }
+
+    @Test
     void groupDeletionRemovesTheIndex() {
         StreamedValue value = uploadValue();
         assertSuccess(commitMutations(createReferencePut("a", value)));

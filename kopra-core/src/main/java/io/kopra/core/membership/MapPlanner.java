@@ -1,13 +1,11 @@
 package io.kopra.core.membership;
 
-import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
-import io.kopra.core.model.SiteSets;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -32,11 +30,13 @@ final class MapPlanner {
     private final ShardMap shardMap;
     private final Observations observations;
     private final MapEditor editor;
+    private final ShardMoves moves;
 
     private MapPlanner(ShardMap shardMap, Observations observations) {
         this.shardMap = shardMap;
         this.observations = observations;
         editor = new MapEditor(shardMap);
+        moves = new ShardMoves(shardMap, observations, editor);
     }
 
     /** Returns the next map, or {@code shardMap} itself if nothing can or needs to change now. */
@@ -51,7 +51,7 @@ final class MapPlanner {
         if (ProvisionalMaps.isProvisional(shardMap)) {
             return planner.planProvisionalMap();
         }
-        planner.finishJoins();
+        planner.moves.finishSteps();
         planner.admitNodes();
         planner.vacateAbandonedMembers();
         planner.renewEpochs();
@@ -128,23 +128,6 @@ final class MapPlanner {
             if (member.getIsAbandoned() && canRebuildWithout(Set.of(member.getMemberId()))) {
                 OperatorChanges.vacateMembers(editor, Set.of(member.getMemberId()));
             }
-        }
-    }
-
-    private void finishJoins() {
-        for (int index = 0; index < shardMap.getShardsCount(); index++) {
-            Shard shard = shardMap.getShards(index);
-            for (Join join : shard.getJoinsList()) {
-                if (observations.hasCopied(shard.getMemberIds(join.getSite()), index, join.getEpoch())) {
-                    editor.finishJoin(index, join.getSite());
-                }
-            }
-        }
-        Shard systemShard = editor.getShard(ShardRecords.computeSystemShard(shardMap));
-        // A joining member may be the only one with the system group's rows, without which no map could end its join.
-        if (ShardRecords.countVoters(systemShard, _ -> true) >= ShardRecords.getMajority(systemShard)
-                && ShardRecords.streamJoinerIds(systemShard).findAny().isEmpty()) {
-            editor.setRecoveryMemberId(ShardRecords.NO_MEMBER);
         }
     }
 
@@ -270,7 +253,7 @@ final class MapPlanner {
 
     private void moveShards(int site, List<Member> owners) {
         long movingCount = IntStream.range(0, shardMap.getShardsCount())
-                .filter(index -> SiteSets.contains(editor.getShard(index).getJoiningSites(), site))
+                .filter(index -> moves.isMoving(index, site))
                 .count();
         int maxMovingCount = Math.min(
                 Math.ceilDiv(shardMap.getShardsCount(), MOVING_SHARD_DIVISOR),
@@ -286,20 +269,7 @@ final class MapPlanner {
                 Shard shard = editor.getShard(index);
                 int memberId = shard.getMemberIds(site);
                 int ownerId = owner.getIsAbandoned() ? chooseSubstituteId(memberId, owners) : owner.getMemberId();
-                if (ownerId == ShardRecords.NO_MEMBER) {
-                    continue;
-                }
-                if (SiteSets.contains(shard.getJoiningSites(), site)) {
-                    redirectJoin(index, site, ownerId);
-                } else if (memberId != ownerId
-                        && observations.canJoin(ownerId)
-                        && hasLiveMajorityWithout(shard, memberId)
-                        && (observations.downIds().contains(memberId)
-                                || (movingCount < maxMovingCount
-                                        && isIntact(shard)
-                                        && keepsWritableMajority(shard, memberId)
-                                        && keepsProcedures(shard, memberId, ownerId)))) {
-                    editor.startJoin(index, site, ownerId);
+                if (moves.tryMoveShard(index, site, ownerId, movingCount < maxMovingCount)) {
                     movingCount++;
                 }
             }
@@ -328,7 +298,7 @@ final class MapPlanner {
     private int chooseSubstituteId(int memberId, List<Member> owners) {
         boolean keepsShard = owners.stream()
                 .anyMatch(owner ->
-                        owner.getMemberId() == memberId && (owner.getIsAbandoned() || !isDownOrFull(memberId)));
+                        owner.getMemberId() == memberId && (owner.getIsAbandoned() || !moves.isDownOrFull(memberId)));
         return keepsShard
                 ? ShardRecords.NO_MEMBER
                 : findSubstitute(owners).map(Member::getMemberId).orElse(ShardRecords.NO_MEMBER);
@@ -338,48 +308,6 @@ final class MapPlanner {
         return owners.stream()
                 .filter(owner -> !owner.getIsAbandoned() && observations.canJoin(owner.getMemberId()))
                 .findFirst();
-    }
-
-    private boolean isDownOrFull(int memberId) {
-        return observations.downIds().contains(memberId)
-                || (observations.isLive(memberId) && !observations.canJoin(memberId));
-    }
-
-    /** Replaces a joining member that is down, or has a full disk or no range here, by the owner or the former voter. */
-    private void redirectJoin(int index, int site, int ownerId) {
-        Shard shard = editor.getShard(index);
-        int memberId = shard.getMemberIds(site);
-        int formerId = ShardRecords.getSourceId(shard, site);
-        boolean isStuck = isDownOrFull(memberId);
-        if (memberId != ownerId && observations.canJoin(ownerId) && (memberId != formerId || isStuck)) {
-            editor.startJoin(index, site, ownerId);
-        } else if (isStuck && observations.canJoin(formerId)) {
-            editor.startJoin(index, site, formerId);
-        }
-    }
-
-    private boolean isIntact(Shard shard) {
-        return ShardRecords.countVoters(shard, observations::isLive) == shard.getMemberIdsCount();
-    }
-
-    /** The site has no voter during a move. A shard that refuses writes already loses nothing, and a move may free its disks. */
-    private boolean keepsWritableMajority(Shard shard, int memberId) {
-        return !observations.canJoin(memberId)
-                || ShardRecords.countVoters(shard, observations::canJoin) != ShardRecords.getMajority(shard);
-    }
-
-    /** A majority defines a shard's procedures, so a move must not leave one of them to a minority of the voters. */
-    private boolean keepsProcedures(Shard shard, int memberId, int successorId) {
-        return observations.getProcedureNames(memberId).stream()
-                .filter(name -> !observations.getProcedureNames(successorId).contains(name))
-                .noneMatch(name -> ShardRecords.countVoters(
-                                shard, id -> observations.getProcedureNames(id).contains(name))
-                        == ShardRecords.getMajority(shard));
-    }
-
-    private boolean hasLiveMajorityWithout(Shard shard, int memberId) {
-        return ShardRecords.countVoters(shard, id -> id != memberId && observations.isLive(id))
-                >= ShardRecords.getMajority(shard);
     }
 
     /**

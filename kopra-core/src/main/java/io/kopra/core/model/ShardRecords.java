@@ -127,6 +127,15 @@ public final class ShardRecords {
         return shard.getGeneration() != 0 ? shard.getGeneration() : shard.getRecoveryCount();
     }
 
+    /** Returns {@code shard} without the fields that change within an epoch. */
+    public static Shard clearTransfers(Shard shard) {
+        return shard.toBuilder()
+                .clearLearnerIds()
+                .clearBackfills()
+                .clearRetainedMemberIds()
+                .build();
+    }
+
     public static int getMajority(Shard shard) {
         return shard.getMemberIdsCount() / 2 + 1;
     }

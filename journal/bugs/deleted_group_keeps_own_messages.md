@@ -22,5 +22,6 @@ The simulator's queue check now cancels a group's pending messages to itself at 
 A message to another group is that group's once its transaction has committed, whether it is applied or becomes a dead letter. So if two groups are deleted while
 one has messages for the other, the receiver gets dead letters, and a second deletion removes them. The same holds for dead letters from before the sender's deletion.
 Dropping a message whose two groups are deleted was considered again, and rejected. It may be the only record of a transfer, and the result would depend on whether it arrived before its sender's deletion.
+[A later sweep](deleted_groups_keep_data_without_writes.md) discards such dead letters in either order.
 
 Tests: `ResultEraserTest.discardsAMessageThatTheGroupSentToItselfBeforeItsDeletion`, `repairErasesWhatAnEarlierReleaseHasKept`.

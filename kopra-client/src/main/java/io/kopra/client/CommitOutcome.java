@@ -24,7 +24,7 @@ public sealed interface CommitOutcome {
      * @param position the write's log position; for a transaction that wrote nothing, the position that it read
      * @param historyId the history id of {@code position}
      * @param result the return value of a procedure, or an encoded {@link ConditionalWriteResult}
-     * @param isResultErased the group was deleted before a resend fetched the result, so {@code result} is empty, whatever
+     * @param isResultErased the group was deleted, or {@code erase-deleted} ran, before a resend fetched the result, so {@code result} is empty, whatever
      *     the write returned
      */
     record Committed(

@@ -32,7 +32,8 @@ import picocli.CommandLine.Mixin;
         name = "erase-deleted",
         description = {
             "Rewrite the files of every node without deleted data, one site at a time.",
-            "It first waits until every voter has applied all earlier deletions.",
+            "It erases the stored results of all earlier transactions, which may contain deleted values.",
+            "It then waits until every voter has applied all earlier deletions.",
             "--timeout limits only the wait for moving shards and unreachable nodes."
         })
 final class EraseCommand implements KopraCommand {
@@ -58,6 +59,20 @@ final class EraseCommand implements KopraCommand {
                         terminal::printProgress);
             } catch (BackupException | KopraException exception) {
                 failures.add(exception.getMessage());
+            }
+            if (failures.isEmpty()) {
+                terminal.printProgress("Erasing the results of earlier transactions");
+                failures.addAll(prepareErasure(
+                                () -> membership.fetchView().shardMap(),
+                                members -> callMembers(
+                                        admin,
+                                        members,
+                                        AdminGrpc.getPrepareErasureMethod(),
+                                        PrepareErasureRequest.newBuilder()
+                                                .setErasesResults(true)
+                                                .build()),
+                                connection.getTimeout())
+                        .failures());
             }
             terminal.printProgress("Waiting until every voter has applied the earlier deletions");
             Preparation preparation = prepareErasure(

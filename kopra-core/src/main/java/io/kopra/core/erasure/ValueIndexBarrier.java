@@ -1,6 +1,5 @@
 package io.kopra.core.erasure;
 
-import com.google.protobuf.ByteString;
 import io.kopra.api.UploadKeys;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
@@ -10,7 +9,6 @@ import io.kopra.core.proto.ValueIndexPhase;
 import io.kopra.core.proto.ValueIndexStep;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
-import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.RowSpace;
 import io.kopra.core.transaction.ValueIndexBuilder;
@@ -23,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * or a restored one, can keep the chunks of a streamed value whose row is deleted. It precedes an {@link ErasureBarrier} pass.
  */
 public final class ValueIndexBarrier {
-    private static final int PAGE_GROUPS = 64;
+    private static final int MAX_PENDING_GROUPS = 64;
 
     /** The pass fails if an unindexed replica commits nothing for this many lease durations. */
     private static final int TIMEOUT_LEASES = 30;
@@ -31,51 +29,28 @@ public final class ValueIndexBarrier {
     private final NodeRuntime runtime;
     private final ReplicaCache replicas;
     private final BiConsumer<Call, Consumer<Response>> callSubmitter;
-    private final Consumer<@Nullable String> onFinished;
 
-    private @Nullable ByteString nextKey = ByteString.EMPTY;
-    private int pendingGroupCount;
-    private @Nullable String failure;
-
-    /** {@code onFinished} gets null, or the reason for a failure. */
     public ValueIndexBarrier(
-            NodeRuntime runtime,
-            ReplicaCache replicas,
-            BiConsumer<Call, Consumer<Response>> callSubmitter,
-            Consumer<@Nullable String> onFinished) {
+            NodeRuntime runtime, ReplicaCache replicas, BiConsumer<Call, Consumer<Response>> callSubmitter) {
         this.runtime = runtime;
         this.replicas = replicas;
         this.callSubmitter = callSubmitter;
-        this.onFinished = onFinished;
     }
 
-    public void startPass() {
-        replicas.storeAllReplicas(this::advancePass);
+    /** {@code onFinished} gets null, or the reason for a failure. */
+    public void startPass(Consumer<@Nullable String> onFinished) {
+        replicas.storeAllReplicas(new GroupPass(
+                runtime,
+                _ -> true,
+                MAX_PENDING_GROUPS,
+                (String groupId, Consumer<@Nullable String> onGroupFinished) ->
+                        replicas.withReplica(groupId, replica -> visitGroup(replica, onGroupFinished)),
+                onFinished)::advancePass);
     }
 
-    private void advancePass() {
-        if (pendingGroupCount > 0) {
-            return;
-        }
-        ByteString startKey = nextKey;
-        if (startKey == null || failure != null) {
-            onFinished.accept(failure);
-            return;
-        }
-        runtime.queryStore(
-                snapshot -> StoreKeys.readGroupKeys(snapshot, startKey, StoreKeys.GROUP_END, PAGE_GROUPS), keys -> {
-                    nextKey = keys.size() < PAGE_GROUPS ? null : StoreKeys.createSuccessorKey(keys.getLast());
-                    pendingGroupCount = keys.size();
-                    if (keys.isEmpty()) {
-                        advancePass();
-                    }
-                    keys.forEach(key -> replicas.withReplica(StoreKeys.parseGroupId(key), this::visitGroup));
-                });
-    }
-
-    private void visitGroup(Replica replica) {
+    private void visitGroup(Replica replica, Consumer<@Nullable String> onFinished) {
         if (!lacksIndex(replica)) {
-            finishGroup();
+            onFinished.accept(null);
             return;
         }
         String groupId = replica.getGroupId();
@@ -86,40 +61,37 @@ public final class ValueIndexBarrier {
                 .build();
         replicas.queryRows(replica, rows -> rows.scanRows(scan).getRowsCount() > 0, hasValues -> {
             if (hasValues) {
-                submitStep(groupId, position, runtime.getNowNanos());
+                submitStep(groupId, position, runtime.getNowNanos(), onFinished);
             } else {
-                finishGroup();
+                onFinished.accept(null);
             }
         });
     }
 
     /** The replica has been at {@code position} since {@code progressNanos}. */
-    private void submitStep(String groupId, long position, long progressNanos) {
+    private void submitStep(String groupId, long position, long progressNanos, Consumer<@Nullable String> onFinished) {
         Call.Builder call = Call.newBuilder().setValueIndexStep(ValueIndexStep.getDefaultInstance());
         call.getRequestBuilder().setGroupId(groupId);
-        Runnable check = () -> replicas.withReplica(groupId, replica -> checkGroup(replica, position, progressNanos));
+        Runnable check = () ->
+                replicas.withReplica(groupId, replica -> checkGroup(replica, position, progressNanos, onFinished));
         callSubmitter.accept(
                 call.build(),
                 _ -> runtime.timers().scheduleAfter(runtime.intervals().getTickNanos(), check));
     }
 
-    private void checkGroup(Replica replica, long previousPosition, long progressNanos) {
+    private void checkGroup(
+            Replica replica, long previousPosition, long progressNanos, Consumer<@Nullable String> onFinished) {
         if (!lacksIndex(replica)) {
-            finishGroup();
+            onFinished.accept(null);
         } else if (replica.getCommitPosition() > previousPosition) {
-            submitStep(replica.getGroupId(), replica.getCommitPosition(), runtime.getNowNanos());
+            submitStep(replica.getGroupId(), replica.getCommitPosition(), runtime.getNowNanos(), onFinished);
         } else if (runtime.getNowNanos() - progressNanos
                 < TIMEOUT_LEASES * runtime.intervals().leaseNanos()) {
-            submitStep(replica.getGroupId(), previousPosition, progressNanos);
+            submitStep(replica.getGroupId(), previousPosition, progressNanos, onFinished);
         } else {
-            failure = "Group %s may keep unreferenced chunks of streamed values".formatted(replica.getGroupId());
-            finishGroup();
+            onFinished.accept(
+                    "Group %s may keep unreferenced chunks of streamed values".formatted(replica.getGroupId()));
         }
-    }
-
-    private void finishGroup() {
-        pendingGroupCount--;
-        advancePass();
     }
 
     private static boolean lacksIndex(Replica replica) {

@@ -12,6 +12,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.PrepareErasureRequest;
 import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.Request;
@@ -283,8 +284,8 @@ public final class Node implements CallHandler {
     }
 
     /** See {@link ErasureBarrier#requestPass}. Throws {@link KopraException} if the node is not running. */
-    public void prepareErasure(Consumer<@Nullable String> onFinished) {
-        getRunningNode().prepareErasure(onFinished);
+    public void prepareErasure(PrepareErasureRequest request, Consumer<@Nullable String> onFinished) {
+        getRunningNode().prepareErasure(request, onFinished);
     }
 
     /** Throws {@link KopraException} if the node is not running. */

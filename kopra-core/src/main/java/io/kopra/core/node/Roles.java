@@ -34,6 +34,7 @@ import io.kopra.core.coordinator.ShardShedding;
 import io.kopra.core.coordinator.Takeovers;
 import io.kopra.core.erasure.ErasureBarrier;
 import io.kopra.core.erasure.ErasureResponder;
+import io.kopra.core.erasure.ErasureSweeper;
 import io.kopra.core.fork.ForkResolver;
 import io.kopra.core.fork.OverwrittenEntries;
 import io.kopra.core.fork.ReplicaSaver;
@@ -119,6 +120,7 @@ final class Roles {
     private final ErasureResponder erasureResponder;
     final BulkPacer bulkPacer;
     final DeadLetterCounts deadLetters;
+    final ErasureSweeper erasureSweeper;
     final OutboxDispatcher outboxes;
 
     private final BeforeImageCollector beforeImageCollector;
@@ -280,6 +282,7 @@ final class Roles {
         overwrittenEntries = new OverwrittenEntries(runtime, localVoter, replicaLog, saver, savedCopies);
         erasureBarrier = new ErasureBarrier(runtime, groupMessenger, replicas, retention, savedCopies);
         erasureResponder = new ErasureResponder(runtime, groupMessenger, batches, learner, retention);
+        erasureSweeper = new ErasureSweeper(runtime, replicas, this::submitCall);
         beforeImageCollector = new BeforeImageCollector(runtime, localVoter, replicas, this::submitCall);
         legacyErasureMigration = new LegacyErasureMigration(
                 runtime, localVoter, replicas, peerRecords, snapshotReceiver::dropPartialRows, this::submitCall);
@@ -516,6 +519,7 @@ final class Roles {
         scrubber.runTick();
         erasureBarrier.runTick();
         erasureResponder.runTick();
+        erasureSweeper.runTick();
         beforeImageCollector.runTick();
         legacyErasureMigration.runTick();
         deadLetters.runTick();

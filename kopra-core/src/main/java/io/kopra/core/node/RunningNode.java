@@ -2,6 +2,7 @@ package io.kopra.core.node;
 
 import com.google.common.collect.Lists;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.PrepareErasureRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.clock.ClusterClocks;
@@ -545,10 +546,14 @@ final class RunningNode implements Membership.Host {
         replicas.finishBatch(roles.changeLog.getNeededSequence());
     }
 
-    void prepareErasure(Consumer<@Nullable String> onFinished) {
+    void prepareErasure(PrepareErasureRequest request, Consumer<@Nullable String> onFinished) {
+        if (request.getErasesResults()) {
+            getRoles().erasureSweeper.eraseResults(onFinished);
+            return;
+        }
         Consumer<@Nullable String> requestPass = indexFailure -> getRoles()
                 .erasureBarrier
                 .requestPass(failure -> onFinished.accept(failure == null ? indexFailure : failure));
-        new ValueIndexBarrier(runtime, replicas, getRoles()::submitCall, requestPass).startPass();
+        new ValueIndexBarrier(runtime, replicas, getRoles()::submitCall).startPass(requestPass);
     }
 }

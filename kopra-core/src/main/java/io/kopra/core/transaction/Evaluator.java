@@ -150,6 +150,9 @@ public final class Evaluator {
             case DELIVERY -> decideDelivery(call, context, refusal);
             case OUTBOX_CLEANUP -> decideCleanup(call, context);
             case ERASURE_REPAIR -> decideErasureRepair(call, context);
+            case RESULT_ERASURE -> ErasureSteps.eraseResults(call.getResultErasure(), new EntryBuilder(context, call));
+            case DEAD_LETTER_ERASURE ->
+                ErasureSteps.eraseDeadLetters(call.getDeadLetterErasure(), new EntryBuilder(context, call));
             case VALUE_INDEX_STEP -> ValueIndexBuilder.evaluateStep(new EntryBuilder(context, call));
             case PLACEMENT_REFRESH -> throw new IllegalArgumentException("The leader handles PlacementRefresh itself");
         };

@@ -68,7 +68,7 @@ final class ResultEraser {
     }
 
     /** Returns the part of {@code record} that deduplication needs. */
-    private static TransactionRecord eraseRecord(TransactionRecord record) {
+    static TransactionRecord eraseRecord(TransactionRecord record) {
         TransactionRecord.Builder erased = record.toBuilder().clearResult();
         if (record.hasError()) {
             erased.setError(RequestError.newBuilder()
@@ -91,7 +91,7 @@ final class ResultEraser {
                 : RowSpace.TRANSACTION_IDS.encodeKey(ByteString.EMPTY);
     }
 
-    private static QueryResult scanPage(RowSpace space, ByteString startKey, EntryBuilder entry) {
+    static QueryResult scanPage(RowSpace space, ByteString startKey, EntryBuilder entry) {
         QueryResult page = new RowSpaceReader(space, entry.getContext().rows())
                 .scanRows(Scan.newBuilder()
                         .setRange(KeyRanges.createRange(RowSpace.decodeKey(startKey), ByteString.EMPTY))
@@ -100,7 +100,7 @@ final class ResultEraser {
         return page;
     }
 
-    private static ByteString encodeNextKey(RowSpace space, QueryResult page) {
+    static ByteString encodeNextKey(RowSpace space, QueryResult page) {
         return space.encodeKey(
                 KeyRanges.computeSuccessor(page.getRowsList().getLast().getKey()));
     }

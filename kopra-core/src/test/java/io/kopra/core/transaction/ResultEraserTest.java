@@ -16,8 +16,10 @@ import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.LastDeletion;
+import io.kopra.core.proto.ResultErasure;
 import io.kopra.core.proto.StoredDeadLetter;
 import java.util.Arrays;
 import java.util.List;
@@ -280,6 +282,44 @@ class ResultEraserTest {
         } else {
             assertThat(group.reservedBytes).isGreaterThan(10L * row.getValue().size());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestedErasureRemovesOnlyEarlierResultsAndNoIdExecutesAgain(boolean isRestored) {
+        List<Call> calls = List.of(
+                createNamedCall("named", createProcedureCommit(SUBJECT)), createCall(createProcedureCommit(SUBJECT)));
+        calls.forEach(group::submitCall);
+        group.submitCall(createNamedCall("refused", createProcedureCommit("invalid " + SUBJECT)));
+        if (isRestored) {
+            group.restoreBackup(group.createBackup());
+        }
+        ResultErasure step = submitErasureStep(ResultErasure.getDefaultInstance());
+        assertThat(group.submitCall(calls.getFirst()).getResult().toStringUtf8())
+                .contains(SUBJECT);
+        Call laterCall = createNamedCall("later", createProcedureCommit("later"));
+        Response laterResponse = group.submitCall(laterCall);
+
+        while (!step.getStartKey().isEmpty()) {
+            step = submitErasureStep(step);
+        }
+
+        assertThat(calls.stream().map(group::submitCall))
+                .allMatch(Response::getIsResultErased)
+                .extracting(Response::getPosition)
+                .containsExactly(1L, 2L);
+        assertThat(group.submitCall(laterCall).getResult()).isEqualTo(laterResponse.getResult());
+        for (RowSpace space : List.of(RowSpace.TRANSACTION_IDS, RowSpace.getRestoredIdSpace(group.state))) {
+            assertThat(group.listStoredRows(space))
+                    .noneMatch(row -> row.getValue().toStringUtf8().contains(SUBJECT));
+        }
+    }
+
+    private ResultErasure submitErasureStep(ResultErasure step) {
+        Call call =
+                createCall(createCommit()).toBuilder().setResultErasure(step).build();
+        return StoredMessages.parseMessage(
+                ResultErasure.parser(), group.submitCall(call).getResult());
     }
 
     private static DeadLetter.Builder createDeadLetter(String senderGroupId) {

@@ -159,7 +159,7 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
         runOnLoop(
                 Priority.CONTROL,
                 responses,
-                onResult -> node.prepareErasure(failure -> {
+                onResult -> node.prepareErasure(request, failure -> {
                     if (failure == null) {
                         onResult.accept(PrepareErasureResponse.getDefaultInstance());
                     } else {

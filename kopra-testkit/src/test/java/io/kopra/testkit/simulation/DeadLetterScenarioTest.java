@@ -7,12 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
+import io.kopra.api.proto.PrepareErasureRequest;
 import io.kopra.api.proto.SetPlacement;
+import io.kopra.core.erasure.ErasureSweeper;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +87,27 @@ class DeadLetterScenarioTest {
 
         assertThat(listCountsBySite()).containsOnly(0L);
         assertThat(script.readCount(receiverId, A)).isEqualTo(initialCount + 1);
+    }
+
+    @Test
+    void deletedGroupKeepsADeadLetterOnlyUntilItsSenderIsDeleted() {
+        createDeadLetters(List.of("receiver"));
+        List<Optional<String>> failures = new ArrayList<>();
+        script.getMachine(A)
+                .runOnNode(node -> node.prepareErasure(
+                        PrepareErasureRequest.newBuilder()
+                                .setErasesResults(true)
+                                .build(),
+                        failure -> failures.add(Optional.ofNullable(failure))));
+        script.runUntil(() -> !failures.isEmpty());
+        assertThat(failures).containsExactly(Optional.empty());
+        assertThat(listCountsBySite().getFirst()).isEqualTo(1);
+
+        commitToGroups(List.of(GROUP_ID), DELETION);
+        script.runFor(ErasureSweeper.SWEEP_INTERVAL.toNanos());
+
+        assertThat(listCountsBySite()).containsOnly(0L);
+        script.auditCluster();
     }
 
     private void createDeadLetters(List<String> receiverIds) {

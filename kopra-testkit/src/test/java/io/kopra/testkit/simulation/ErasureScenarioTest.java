@@ -9,12 +9,22 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.kopra.api.KeyRanges;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.PrepareErasureRequest;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.Table;
+import io.kopra.core.erasure.ErasureSweeper;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.proto.TransactionRecord;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.transaction.RowSpace;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,6 +163,59 @@ class ErasureScenarioTest {
         assertThat(script.getHardware(C).store.containsShard(shard)).isTrue();
     }
 
+    @Test
+    void trimsTheLogOfAGroupThatWasDeletedEarlyInAnOutage() {
+        Runnable restart = script.getMachine(C).cutPower();
+        script.commitWrite(A);
+        long position = deleteGroup(GROUP_ID);
+
+        script.runFor(script.cluster
+                        .getSettings()
+                        .timing()
+                        .promotionDelay()
+                        .plus(ErasureSweeper.SWEEP_INTERVAL)
+                        .toNanos()
+                + 10 * LEASE_NANOS);
+
+        assertThat(List.of(A, B, D, E))
+                .allMatch(site -> script.describeReplica(GROUP_ID, site).getStablePosition() >= position);
+        restart.run();
+        script.auditCluster();
+    }
+
+    @Test
+    void erasesResultsAtEveryFullSiteWithoutTakingAPosition() {
+        script.commitWrite(A);
+        long position = script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        assertThat(List.of(A, B, C)).allMatch(this::hasStoredResult);
+
+        startBarriers(PrepareErasureRequest.newBuilder().setErasesResults(true).build());
+        assertThat(awaitBarriers()).containsOnly(SUCCESS);
+        assertThat(runBarriers()).containsOnly(SUCCESS);
+
+        assertThat(List.of(A, B, C)).noneMatch(this::hasStoredResult);
+        assertThat(script.commitWrite(A)).isEqualTo(position + 1);
+        script.auditCluster();
+    }
+
+    private boolean hasStoredResult(int site) {
+        int shard = Shards.computeShard(
+                GROUP_ID, script.cluster.getMembership().getLatestMap().getShardsCount());
+        ByteString groupKey = StoreKeys.createGroupKey(shard, GROUP_ID);
+        var range = RowSpace.TRANSACTION_IDS.encodeRange(KeyRanges.ALL_KEYS);
+        List<TransactionRecord> records = new ArrayList<>();
+        try (StoreSnapshot snapshot = script.getHardware(site).store.acquireSnapshot()) {
+            snapshot.scanRange(
+                    Table.ROWS,
+                    groupKey.concat(range.getStart()),
+                    groupKey.concat(range.getEnd()),
+                    false,
+                    (_, value) -> records.add(StoredMessages.parseMessage(TransactionRecord.parser(), value)));
+        }
+        return records.stream().anyMatch(record -> !record.getResult().isEmpty());
+    }
+
     private boolean isMoving(int shard) {
         return script.cluster.getMembership().getLatestMap().getShards(shard).getJoinsCount() > 0;
     }
@@ -182,9 +245,14 @@ class ErasureScenarioTest {
     }
 
     private void startBarriers() {
+        startBarriers(PrepareErasureRequest.getDefaultInstance());
+    }
+
+    private void startBarriers(PrepareErasureRequest request) {
         results.clear();
         for (Machine machine : script.cluster.getMachines()) {
-            machine.runOnNode(node -> node.prepareErasure(failure -> results.add(failure == null ? SUCCESS : failure)));
+            machine.runOnNode(
+                    node -> node.prepareErasure(request, failure -> results.add(failure == null ? SUCCESS : failure)));
         }
     }
 

@@ -15,6 +15,7 @@ import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.PrepareErasureRequest;
 import io.kopra.api.proto.SavedCopy;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
@@ -244,7 +245,9 @@ class SavedCopyScenarioTest {
     private Optional<String> findErasureBlocker(int site) {
         return forked.callNode(
                 script.getMachine(site),
-                (node, onResult) -> node.prepareErasure(failure -> onResult.accept(Optional.ofNullable(failure))));
+                (node, onResult) -> node.prepareErasure(
+                        PrepareErasureRequest.getDefaultInstance(),
+                        failure -> onResult.accept(Optional.ofNullable(failure))));
     }
 
     private int countStoredPages(int site) {

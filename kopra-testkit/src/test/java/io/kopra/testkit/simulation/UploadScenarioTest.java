@@ -14,6 +14,7 @@ import io.kopra.api.StreamedValue;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ConditionalWriteResult;
+import io.kopra.api.proto.PrepareErasureRequest;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
@@ -120,7 +121,8 @@ class UploadScenarioTest {
         }
 
         List<String> failures = new ArrayList<>();
-        script.getMachine(A).runOnNode(node -> node.prepareErasure(failures::add));
+        script.getMachine(A)
+                .runOnNode(node -> node.prepareErasure(PrepareErasureRequest.getDefaultInstance(), failures::add));
         script.runUntil(() -> !failures.isEmpty());
 
         assertThat(failures).containsOnlyNulls();

@@ -58,8 +58,9 @@ record DecodedEntry(
                 } else if (stagingSpace.containsMutation(stored)) {
                     stagingMutations.add(stagingSpace.decodeMutation(stored));
                 } else if (RowSpace.TRANSACTION_IDS.containsMutation(stored) && stored.hasPut()) {
-                    commitId = TransactionRecord.parseFrom(stored.getPut().getValue())
-                                    .hasError()
+                    TransactionRecord record =
+                            TransactionRecord.parseFrom(stored.getPut().getValue());
+                    commitId = record.hasError() || record.getIsResultErased()
                             ? 0
                             : ActionRegistry.decodeId(stored.getPut().getKey());
                 } else if (RowSpace.DEAD_LETTERS.containsMutation(stored) && stored.hasPut()) {

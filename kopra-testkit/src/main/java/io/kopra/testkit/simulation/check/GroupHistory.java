@@ -232,8 +232,9 @@ final class GroupHistory {
         ByteString resolvedId = commit != null && commit.hasResolveDeadLetter()
                 ? commit.getResolveDeadLetter().getDeadLetterId()
                 : null;
+        boolean isErasure = commit == null && previous.state().getIsDeleted();
         requireTrue(
-                Objects.equals(entry.removedDeadLetterId(), resolvedId),
+                isErasure || Objects.equals(entry.removedDeadLetterId(), resolvedId),
                 "dead letter",
                 "Position %d of %s does not remove exactly the dead letter that it resolves",
                 node.position,

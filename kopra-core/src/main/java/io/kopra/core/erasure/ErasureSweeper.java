@@ -1,0 +1,222 @@
+package io.kopra.core.erasure;
+
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.ByteString;
+import io.kopra.api.KeyRanges;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Row;
+import io.kopra.api.proto.Scan;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.DeadLetterErasure;
+import io.kopra.core.proto.DeadLetterSender;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.PlacementRefresh;
+import io.kopra.core.proto.ResultErasure;
+import io.kopra.core.replica.ReplicaCache;
+import io.kopra.core.replica.RowView;
+import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.transaction.RowSpace;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Removes the copies of deleted values that no deletion reaches: transaction results, dead letters between deleted groups, and
+ * the log of a group that was deleted during an outage. Each step is a call to the group's leader, and may be repeated.
+ */
+public final class ErasureSweeper {
+    public static final Duration SWEEP_INTERVAL = Duration.ofMinutes(30);
+    /** A client that has lost a response has this many lease durations to fetch the result before it is erased. */
+    private static final int RESULT_GRACE_LEASES = 5;
+    /** Most of them only wait for the end of their grace period. */
+    private static final int MAX_PENDING_ERASURES = 16_384;
+
+    private static final int MAX_PENDING_SWEEPS = 64;
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
+    /** {@code nextId} is null after the last page. */
+    private record DeadLetterPage(
+            Map<String, List<ByteString>> idsBySender,
+            @Nullable ByteString nextId) {}
+
+    private final NodeRuntime runtime;
+    private final ReplicaCache replicas;
+    private final BiConsumer<Call, Consumer<Response>> callSubmitter;
+    private long nextSweepNanos;
+
+    public ErasureSweeper(
+            NodeRuntime runtime, ReplicaCache replicas, BiConsumer<Call, Consumer<Response>> callSubmitter) {
+        this.runtime = runtime;
+        this.replicas = replicas;
+        this.callSubmitter = callSubmitter;
+        scheduleSweep();
+    }
+
+    /** Starts the periodic sweep of deleted groups if it is due. The next sweep repeats what has failed. */
+    public void runTick() {
+        if (runtime.getNowNanos() >= nextSweepNanos) {
+            nextSweepNanos = Long.MAX_VALUE;
+            new GroupPass(
+                            runtime,
+                            header -> header.getState().getLastDeletion().getLogPosition() > header.getStablePosition()
+                                    || isDeletedWithDeadLetters(header.getState()),
+                            MAX_PENDING_SWEEPS,
+                            (String groupId, Consumer<@Nullable String> onFinished) ->
+                                    new GroupSweep(groupId, _ -> onFinished.accept(null)).sweepDeletedGroup(),
+                            _ -> scheduleSweep())
+                    .advancePass();
+        }
+    }
+
+    /**
+     * Erases the results of the earlier transactions of all stored groups, and the dead letters between deleted groups. {@code
+     * onFinished} gets null, or the reason for a failure.
+     */
+    public void eraseResults(Consumer<@Nullable String> onFinished) {
+        replicas.storeAllReplicas(new GroupPass(
+                runtime,
+                header -> header.getLastPosition() > 0,
+                MAX_PENDING_ERASURES,
+                (String groupId, Consumer<@Nullable String> onGroupFinished) ->
+                        new GroupSweep(groupId, onGroupFinished).eraseResults(ResultErasure.getDefaultInstance()),
+                onFinished)::advancePass);
+    }
+
+    private void scheduleSweep() {
+        nextSweepNanos = runtime.getNowNanos() + SWEEP_INTERVAL.toNanos();
+    }
+
+    private static boolean isDeletedWithDeadLetters(GroupState state) {
+        return state.getIsDeleted() && state.getDeadLetterCount() > 0;
+    }
+
+    private static DeadLetterPage readDeadLetters(RowView rows, ByteString startId) {
+        QueryResult page = rows.scanRows(Scan.newBuilder()
+                .setRange(RowSpace.DEAD_LETTERS.encodeRange(KeyRanges.createRange(startId, ByteString.EMPTY)))
+                .build());
+        Map<String, List<ByteString>> idsBySender = new LinkedHashMap<>();
+        ByteString id = startId;
+        for (Row row : page.getRowsList()) {
+            id = RowSpace.decodeKey(row.getKey());
+            String senderId = StoredMessages.parseMessage(DeadLetterSender.parser(), row.getValue())
+                    .getDeadLetter()
+                    .getSenderGroupId();
+            idsBySender.computeIfAbsent(senderId, _ -> new ArrayList<>()).add(id);
+        }
+        return new DeadLetterPage(idsBySender, page.getHasMore() ? KeyRanges.computeSuccessor(id) : null);
+    }
+
+    /** The steps for one group, which run one after the other. */
+    private final class GroupSweep {
+        private final String groupId;
+        private final Consumer<@Nullable String> onFinished;
+
+        GroupSweep(String groupId, Consumer<@Nullable String> onFinished) {
+            this.groupId = groupId;
+            this.onFinished = onFinished;
+        }
+
+        /** A deleted group has no next write that would promote a witness, so this asks for the promotion. */
+        void sweepDeletedGroup() {
+            submitCall(
+                    groupId,
+                    Call.newBuilder().setPlacementRefresh(PlacementRefresh.getDefaultInstance()),
+                    1,
+                    _ -> eraseDeadLetters(ByteString.EMPTY));
+        }
+
+        void eraseResults(ResultErasure step) {
+            if (ShardRecords.isSystemGroup(groupId)) {
+                onFinished.accept(null);
+                return;
+            }
+            submitCall(groupId, Call.newBuilder().setResultErasure(step), 1, result -> {
+                ResultErasure nextStep = StoredMessages.parseMessage(ResultErasure.parser(), result);
+                if (nextStep.getStartKey().isEmpty()) {
+                    eraseDeadLetters(ByteString.EMPTY);
+                } else {
+                    boolean startsErasing = nextStep.getIsErasing() && !step.getIsErasing();
+                    runtime.timers()
+                            .scheduleAfter(
+                                    startsErasing
+                                            ? RESULT_GRACE_LEASES
+                                                    * runtime.intervals().leaseNanos()
+                                            : 0,
+                                    () -> eraseResults(nextStep));
+                }
+            });
+        }
+
+        private void eraseDeadLetters(@Nullable ByteString startId) {
+            replicas.withReplica(groupId, replica -> {
+                if (startId != null && replica.hasRows() && isDeletedWithDeadLetters(replica.getState())) {
+                    replicas.queryRows(
+                            replica,
+                            rows -> readDeadLetters(rows, startId),
+                            page -> checkSenders(page.idsBySender().entrySet().iterator(), page.nextId()));
+                } else {
+                    onFinished.accept(null);
+                }
+            });
+        }
+
+        private void checkSenders(Iterator<Map.Entry<String, List<ByteString>>> senders, @Nullable ByteString nextId) {
+            if (!senders.hasNext()) {
+                eraseDeadLetters(nextId);
+                return;
+            }
+            Map.Entry<String, List<ByteString>> sender = senders.next();
+            submitCall(
+                    sender.getKey(),
+                    Call.newBuilder().setDeadLetterErasure(DeadLetterErasure.getDefaultInstance()),
+                    1,
+                    result -> {
+                        if (StoredMessages.parseMessage(BoolValue.parser(), result)
+                                .getValue()) {
+                            submitCall(
+                                    groupId,
+                                    Call.newBuilder()
+                                            .setDeadLetterErasure(DeadLetterErasure.newBuilder()
+                                                    .addAllDeadLetterIds(sender.getValue())),
+                                    1,
+                                    _ -> checkSenders(senders, nextId));
+                        } else {
+                            checkSenders(senders, nextId);
+                        }
+                    });
+        }
+
+        /** Ends the sweep of the group if the last attempt fails. */
+        private void submitCall(
+                String targetGroupId, Call.Builder call, int attemptNumber, Consumer<ByteString> onResult) {
+            call.getRequestBuilder().setGroupId(targetGroupId);
+            callSubmitter.accept(
+                    call.build(),
+                    response -> runtime.timers()
+                            .scheduleAfter(
+                                    response.hasError() ? runtime.intervals().leaseNanos() : 0, () -> {
+                                        if (!response.hasError()) {
+                                            onResult.accept(response.getResult());
+                                        } else if (attemptNumber < MAX_ATTEMPT_COUNT) {
+                                            submitCall(targetGroupId, call, attemptNumber + 1, onResult);
+                                        } else {
+                                            onFinished.accept(
+                                                    "Group %s may keep transaction results or dead letters: %s"
+                                                            .formatted(
+                                                                    groupId,
+                                                                    response.getError()
+                                                                            .getMessage()));
+                                        }
+                                    }));
+        }
+    }
+}

@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Dispatcher implements NodeEndpoint.Listener {
     private static final long SHARD_MAP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long RECONNECTION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long WATCH_LIMIT_POLL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final String CLOSED_MESSAGE = "The client is closed";
     private static final Duration PIN_RELEASE_TIMEOUT = Duration.ofMinutes(1);
 
@@ -186,6 +187,10 @@ final class Dispatcher implements NodeEndpoint.Listener {
         } else if (step == RetryState.Step.THROTTLE) {
             operation.failedEndpoints.clear();
             throttle.handleRefusal(operation);
+        } else if (step == RetryState.Step.AVOID_WATCH_LIMIT) {
+            endpoint.recordWatchLimit();
+            operation.ignoresWatchLimit = false;
+            routeOperation(operation);
         } else if (step == RetryState.Step.TRY_NEXT_NODE) {
             if (operation.failedEndpoints.isEmpty()) {
                 operation.failoverNanos = System.nanoTime();
@@ -247,14 +252,16 @@ final class Dispatcher implements NodeEndpoint.Listener {
         }
         operation.hasNoUsableEndpoint = false;
         Router.Route route = router.findRoute(operation.getRequest().getGroupId());
-        if (!route.localEndpoints().isEmpty()
-                && (sendIfRedirected(route, operation)
-                        || sendIfUsable(route.localEndpoints().get(0), operation))) {
+        NodeEndpoint local =
+                route.localEndpoints().isEmpty() ? null : route.localEndpoints().get(0);
+        if (sendIfRedirected(route, operation)
+                || (local != null && !local.getRedirect().getIsStarting() && sendIfUsable(local, operation))) {
             return;
         }
         // Connecting to all at once measures their distance, finds the dead ones in parallel, and notices a recovery.
         List<NodeEndpoint> endpoints = router.listCandidates(route);
         endpoints.forEach(NodeEndpoint::connectIfDue);
+        endpoints.forEach(NodeEndpoint::probeIfIdle);
         if (!operation.failedEndpoints.isEmpty()) {
             // A partition may have cut the idle connections too, and a commit written to one would be undecided.
             endpoints.forEach(NodeEndpoint::verifyConnection);
@@ -276,6 +283,15 @@ final class Dispatcher implements NodeEndpoint.Listener {
                         && !operation.failedEndpoints.contains(endpoint))) {
             // That node may serve the watch, once the connection that has just been started is open.
             resumeOperationAfter(operation, RECONNECTION_POLL_NANOS);
+        } else if (!operation.ignoresWatchLimit && endpoints.stream().anyMatch(NodeEndpoint::isAtWatchLimit)) {
+            operation.ignoresWatchLimit = true;
+            operation.hasNoUsableEndpoint = false;
+            long delayNanos = ThreadLocalRandom.current().nextLong(WATCH_LIMIT_POLL_NANOS, 2 * WATCH_LIMIT_POLL_NANOS);
+            resumeOperationAfter(
+                    operation,
+                    operation.backoffCount++ == 0
+                            ? Math.min(delayNanos, operation.deadline.getRemainingNanos(System.nanoTime()) / 2)
+                            : delayNanos);
         } else {
             // A watcher must learn at once that no site can serve it.
             finishOperation(operation);
@@ -283,11 +299,15 @@ final class Dispatcher implements NodeEndpoint.Listener {
     }
 
     private boolean sendIfRedirected(Router.Route route, Operation operation) {
-        NodeEndpoint target = route.findRedirectTarget();
+        NodeEndpoint target = route.findSuccessor(router.getSite(), operation.failedEndpoints);
         if (target == null) {
             return false;
         }
         target.connectIfDue();
+        for (NodeEndpoint local : route.localEndpoints()) {
+            local.connectIfDue();
+            local.probeIfIdle();
+        }
         operation.retryState.recordRedirect(router.getSite());
         return target.hasAnswered() && sendIfUsable(target, operation);
     }
@@ -295,6 +315,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
     private boolean sendIfUsable(NodeEndpoint endpoint, Operation operation) {
         boolean isUsable = endpoint.getSuspicionCause() == null
                 && !endpoint.isBusyStarting()
+                && !(operation.getRequest().hasWatch() && !operation.ignoresWatchLimit && endpoint.isAtWatchLimit())
                 && !operation.failedEndpoints.contains(endpoint);
         if (isUsable && getWindows(endpoint).tryAcquireSlot(operation)) {
             endpoint.sendOperation(operation);

@@ -37,6 +37,8 @@ final class NodeEndpoint implements BatchStream.Listener {
     private static final int BULK_IDLE_TICKS = 100;
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    private static final long WATCH_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** Larger requests use their own connection, where they delay neither small requests nor probes. */
     static final int MAX_SMALL_REQUEST_BYTES = 256 << 10;
 
@@ -49,6 +51,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     private @Nullable BatchStream bulkStream;
     private @Nullable String suspicionCause;
     private long reconnectNanos = System.nanoTime();
+    private long watchLimitEndNanos = System.nanoTime();
     private boolean isTickScheduled;
     private int silentTickCount;
     private int bulkIdleTickCount;
@@ -56,7 +59,9 @@ final class NodeEndpoint implements BatchStream.Listener {
     private long suspicionNanos;
     private boolean lacksShardMap;
     private boolean hasAnswered;
-    private long connectedNanos;
+    private boolean isProbePending;
+    private long probeNanos = System.nanoTime();
+    private long previousRoundTripNanos = Long.MAX_VALUE;
     private long lastAnswerNanos;
     private long roundTripNanos = Long.MAX_VALUE;
     private Redirect redirect = Redirect.getDefaultInstance();
@@ -84,22 +89,28 @@ final class NodeEndpoint implements BatchStream.Listener {
         return suspicionCause != null || lacksShardMap;
     }
 
-    /** Returns the shortest round trip of a connection's first probe, or {@code Long.MAX_VALUE} before the first. */
+    /** Returns the shorter round trip of the last two probes, or {@code Long.MAX_VALUE} before the first. */
     long getRoundTripNanos() {
-        return roundTripNanos;
+        return Math.min(roundTripNanos, previousRoundTripNanos);
     }
 
-    /** Returns the node's latest redirect. The node is probed for as long as it has one. */
+    /** Returns the node's latest redirect. Whoever relies on it calls {@link #probeIfIdle}. */
     Redirect getRedirect() {
         return redirect;
     }
 
     /** Returns whether the node is starting and has a request already. Refusing every client's retries would delay its start. */
     boolean isBusyStarting() {
-        return redirect.getShardCount() > 0
-                && redirect.getSite().isEmpty()
-                && mainStream != null
-                && mainStream.hasOperations();
+        return redirect.getIsStarting() && mainStream != null && mainStream.hasOperations();
+    }
+
+    void recordWatchLimit() {
+        watchLimitEndNanos = System.nanoTime() + WATCH_LIMIT_NANOS;
+    }
+
+    /** Returns whether the node has just refused a watch because it has too many. */
+    boolean isAtWatchLimit() {
+        return System.nanoTime() - watchLimitEndNanos < 0;
     }
 
     /** Returns whether the node has answered on its present connection. */
@@ -112,6 +123,23 @@ final class NodeEndpoint implements BatchStream.Listener {
         if (mainStream == null && System.nanoTime() - reconnectNanos >= 0) {
             getMainStream();
         }
+    }
+
+    /** Keeps the round trip and the redirect of a node that gets no requests up to date. */
+    void probeIfIdle() {
+        if (mainStream != null
+                && hasAnswered
+                && !isProbePending
+                && System.nanoTime() - lastAnswerNanos > TimeUnit.MILLISECONDS.toNanos(PROBE_TICKS * TICK_MILLIS)) {
+            sendTimedProbe(mainStream);
+            scheduleTick();
+        }
+    }
+
+    private void sendTimedProbe(BatchStream stream) {
+        isProbePending = true;
+        probeNanos = System.nanoTime();
+        stream.sendProbe();
     }
 
     /** Holds requests until the node answers a probe, unless it has answered something recently. */
@@ -156,21 +184,22 @@ final class NodeEndpoint implements BatchStream.Listener {
     public void handleConnected(BatchStream stream) {
         if (stream.equals(mainStream)) {
             silentTickCount = 0;
-            connectedNanos = System.nanoTime();
-            stream.sendProbe();
+            sendTimedProbe(stream);
         }
     }
 
     @Override
     public void handleBatch(BatchStream stream, ResponseBatch batch) {
         if (stream.equals(mainStream)) {
-            redirect = batch.getRedirect();
+            redirect = batch.hasRedirect() ? batch.getRedirect() : redirect;
             suspicionCause = null;
             lacksShardMap = batch.getShardMapVersion() == 0;
             lastAnswerNanos = System.nanoTime();
-            if (!hasAnswered) {
-                hasAnswered = true;
-                roundTripNanos = Math.min(roundTripNanos, lastAnswerNanos - connectedNanos);
+            hasAnswered = true;
+            if (isProbePending && batch.getResponsesCount() == 0) {
+                isProbePending = false;
+                previousRoundTripNanos = roundTripNanos;
+                roundTripNanos = lastAnswerNanos - probeNanos;
             }
             listener.handleShardMapVersion(stream, batch.getShardMapVersion());
         }
@@ -275,7 +304,7 @@ final class NodeEndpoint implements BatchStream.Listener {
                 || stream.isHoldingRequests()
                 || stream.hasOperations()
                 || bulkStream != null
-                || redirect.getShardCount() > 0;
+                || isProbePending;
     }
 
     /** One connection can fail alone. A node answers a probe, and sends keepalives while a large frame arrives. */

@@ -34,6 +34,9 @@ final class Operation {
 
     int backoffCount;
 
+    /** The watch has waited because every node was at its watch limit, and now asks one for the changes so far. */
+    boolean ignoresWatchLimit;
+
     /** The last routing found that every node has failed this request or is unreachable. */
     boolean hasNoUsableEndpoint;
 

@@ -26,7 +26,9 @@ public final class RetryState {
         /** Like {@link #BACK_OFF}, and also limits the other requests to the node. */
         THROTTLE_NODE,
         /** Like {@link #BACK_OFF}, and also limits the retries of the other requests that the node forwards. */
-        THROTTLE_REMOTE_NODE
+        THROTTLE_REMOTE_NODE,
+        /** Like {@link #TRY_NEXT_NODE}, and other watches also avoid the node for a while. */
+        AVOID_WATCH_LIMIT
     }
 
     /** A replacement id is this much newer than the group's floor, which rises while the retry is in flight. */
@@ -175,6 +177,7 @@ public final class RetryState {
         return switch (error.getOverloadScope()) {
             case OVERLOAD_SCOPE_NODE -> Step.THROTTLE_NODE;
             case OVERLOAD_SCOPE_REMOTE_NODE -> Step.THROTTLE_REMOTE_NODE;
+            case OVERLOAD_SCOPE_WATCH_LIMIT -> Step.AVOID_WATCH_LIMIT;
             case OVERLOAD_SCOPE_UNSPECIFIED, UNRECOGNIZED -> request.hasCommit() ? Step.THROTTLE : Step.BACK_OFF;
         };
     }

@@ -5,6 +5,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.Succession;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -34,34 +35,58 @@ final class Router {
     /**
      * The nodes of one shard: the voters in the client's site and elsewhere, and the members that are copying it.
      *
-     * @param laterShardCount how many shards follow this one in the shard map
      */
     record Route(
-            int laterShardCount,
+            int shard,
             Map<String, NodeEndpoint> endpointsBySite,
             List<NodeEndpoint> localEndpoints,
             List<NodeEndpoint> remoteEndpoints,
             List<NodeEndpoint> joiningEndpoints) {
-        Route(int laterShardCount) {
-            this(laterShardCount, new HashMap<>(), new ArrayList<>(1), new ArrayList<>(), new ArrayList<>());
+        Route(int shard) {
+            this(shard, new HashMap<>(), new ArrayList<>(1), new ArrayList<>(), new ArrayList<>());
         }
 
-        /** Returns the node that the local one has redirected this shard to, or null. */
+        /**
+         * Returns the node that serves the groups of {@code homeSite} in its place, or null. The local node's redirect decides,
+         * and while that node is out of service or in {@code failedEndpoints}, the first one of another site that names a successor.
+         */
         @Nullable
-        NodeEndpoint findRedirectTarget() {
-            Redirect redirect = localEndpoints.get(0).getRedirect();
-            if (redirect.getShardCount() <= laterShardCount || remoteEndpoints.isEmpty()) {
-                return null;
+        NodeEndpoint findSuccessor(String homeSite, List<NodeEndpoint> failedEndpoints) {
+            if (!localEndpoints.isEmpty()
+                    && !localEndpoints.get(0).isOutOfService()
+                    && !failedEndpoints.contains(localEndpoints.get(0))) {
+                return findSuccessor(localEndpoints.get(0), homeSite);
             }
-            NodeEndpoint named = endpointsBySite.get(redirect.getSite());
-            return named == null ? Collections.min(remoteEndpoints, NEAREST_FIRST) : named;
+            for (NodeEndpoint endpoint : remoteEndpoints) {
+                NodeEndpoint successor = findSuccessor(endpoint, homeSite);
+                if (successor != null) {
+                    return successor;
+                }
+            }
+            return null;
+        }
+
+        private @Nullable NodeEndpoint findSuccessor(NodeEndpoint source, String homeSite) {
+            Redirect redirect = source.getRedirect();
+            for (int index = 0; index < redirect.getSuccessionsCount(); index++) {
+                Succession succession = redirect.getSuccessions(index);
+                if (shard >= succession.getFirstShard()
+                        && shard < succession.getEndShard()
+                        && succession.getHomeSite().equals(homeSite)) {
+                    source.probeIfIdle();
+                    return endpointsBySite.get(succession.getServingSite());
+                }
+            }
+            return null;
         }
 
         /** Joining members only forward. They are used if every voter is suspected, since no other node could send a newer map. */
         List<NodeEndpoint> sortByPreference() {
             List<NodeEndpoint> endpoints = new ArrayList<>(remoteEndpoints);
             endpoints.sort(NEAREST_FIRST);
-            endpoints.addAll(0, localEndpoints);
+            boolean isStarting = localEndpoints.stream()
+                    .allMatch(endpoint -> endpoint.getRedirect().getIsStarting());
+            endpoints.addAll(isStarting ? endpoints.size() : 0, localEndpoints);
             if (!joiningEndpoints.isEmpty()
                     && endpoints.stream().allMatch(endpoint -> endpoint.getSuspicionCause() != null)) {
                 endpoints.addAll(joiningEndpoints);
@@ -139,7 +164,7 @@ final class Router {
         newMap.getMembersList().forEach(member -> membersById.put(member.getMemberId(), member));
         List<Route> routes = new ArrayList<>();
         for (Shard shard : newMap.getShardsList()) {
-            Route route = new Route(newMap.getShardsCount() - routes.size() - 1);
+            Route route = new Route(routes.size());
             for (int siteIndex = 0; siteIndex < shard.getMemberIdsCount(); siteIndex++) {
                 Member member = membersById.get(shard.getMemberIds(siteIndex));
                 if (member != null && (shard.getJoiningSites() & (1 << siteIndex)) == 0) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Redirect;
+import io.kopra.api.proto.Succession;
 import io.kopra.api.proto.Writes;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -12,10 +13,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class RedirectTest extends FakeClusterFixture {
+    private static final Redirect REDIRECT_TO_C = Redirect.newBuilder()
+            .addSuccessions(
+                    Succession.newBuilder().setHomeSite("b").setServingSite("a").setEndShard(1))
+            .addSuccessions(
+                    Succession.newBuilder().setHomeSite("a").setServingSite("c").setEndShard(1))
+            .build();
+
     @BeforeEach
     void redirectToLastSite() {
         publishShardMap(1, nodes, 0);
-        home.redirect = Redirect.newBuilder().setShardCount(1).setSite("c").build();
+        home.redirect = REDIRECT_TO_C;
         waitUntilRoutedTo(nodes.get(2));
         nodes.forEach(node -> node.requests.clear());
     }
@@ -35,10 +43,22 @@ class RedirectTest extends FakeClusterFixture {
     }
 
     @Test
+    void learnsTheSuccessorOfAFailedNodeFromAnotherSite() {
+        nodes.get(1).redirect = REDIRECT_TO_C.toBuilder()
+                .setSuccessions(1, REDIRECT_TO_C.getSuccessions(1).toBuilder().setServingSite("b"))
+                .build();
+        home.close();
+        waitUntilRoutedTo(nodes.get(1));
+
+        nodes.get(1).redirect = REDIRECT_TO_C;
+        waitUntilRoutedTo(nodes.get(2));
+    }
+
+    @Test
     void sendsAStartingNodeOneRequestAtATime() {
         setHandlers(request -> createError(ErrorCode.UNAVAILABLE));
-        nodes.forEach(
-                node -> node.redirect = Redirect.newBuilder().setShardCount(1).build());
+        nodes.forEach(node ->
+                node.redirect = Redirect.newBuilder().setIsStarting(true).build());
         waitUntil(() -> {
             var unused = commitEmptyWrite(Duration.ofMillis(200));
             return nodes.stream().allMatch(node -> node.requests.size() > 1);

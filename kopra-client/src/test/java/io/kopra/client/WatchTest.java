@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.Change;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.OverloadScope;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
@@ -50,6 +51,33 @@ class WatchTest extends FakeClusterFixture {
 
         client.close();
         watch.getCompletion().join();
+    }
+
+    @Test
+    void movesPastTheWatchLimitToASiteWithRoom() {
+        setHandlers(request -> createWatchLimitError());
+        nodes.get(2).handler = request -> request.getWatch().getAfterPosition() == 0 ? createNextChange(request) : null;
+
+        Watch watch = client.watchGroup(GROUP, 0, HistoryIds.NONE, listener);
+
+        waitUntil(() -> watch.getPosition() == 1);
+        assertThat(events).containsExactly("change 1");
+    }
+
+    @Test
+    void pollsSlowlyWhileEverySiteIsAtItsWatchLimit() {
+        setHandlers(request -> createWatchLimitError());
+
+        assertThatThrownBy(() -> client.pollChanges(GROUP, 0, HistoryIds.NONE, Duration.ofSeconds(2)))
+                .hasMessageContaining("OVERLOADED");
+
+        assertThat(nodes).allMatch(node -> node.requests.size() <= 3);
+    }
+
+    private static Response createWatchLimitError() {
+        Response.Builder response = createError(ErrorCode.OVERLOADED).toBuilder();
+        response.getErrorBuilder().setOverloadScope(OverloadScope.OVERLOAD_SCOPE_WATCH_LIMIT);
+        return response.build();
     }
 
     @Test

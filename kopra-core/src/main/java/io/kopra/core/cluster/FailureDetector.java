@@ -120,19 +120,22 @@ public final class FailureDetector {
                 .setIsDiskFull(runtime.environment().storage().isDiskFull())
                 .setTimedWriteCount(runtime.events().getCount(EventCounts.Event.TIMED_WRITES))
                 .setLateWriteCount(runtime.events().getCount(EventCounts.Event.LATE_WRITES))
-                .addAllRoundTripMicros(Collections.nCopies(topology.getSiteCount(), 0));
+                .addAllDistanceMicros(Collections.nCopies(topology.getSiteCount(), 0));
         for (Peer peer : topology.getPeers()) {
             if (peer.isLinked) {
-                heartbeat.addLinkedMemberIds(peer.getMemberId());
+                heartbeat
+                        .addLinkedMemberIds(peer.getMemberId())
+                        .addLinkRoundTripMicros(peer.directRoundTrips.getMicros());
             }
-            if (peer.getRoundTripMicros() > 0) {
-                heartbeat.setRoundTripMicros(peer.getSite(), peer.getRoundTripMicros());
+            int siteMicros = heartbeat.getDistanceMicros(peer.getSite());
+            if (peer.getDistanceMicros() > 0 && (siteMicros == 0 || peer.getDistanceMicros() < siteMicros)) {
+                heartbeat.setDistanceMicros(peer.getSite(), peer.getDistanceMicros());
             }
         }
         NodeMessage message = NodeMessage.newBuilder().setHeartbeat(heartbeat).build();
         for (Peer peer : topology.getPeers()) {
             messenger.sendToMember(peer.getMemberId(), Lane.CONTROL, message);
-            if (!peer.isLinked) {
+            if (peer.relay != null) {
                 messenger.probeDirectLink(peer, message);
             }
         }
@@ -148,6 +151,7 @@ public final class FailureDetector {
         for (Peer peer : topology.getPeers()) {
             updateSuspicion(peer, nowNanos);
         }
+        topology.getPeers().forEach(this::updateRelay);
         if (voterSetsVersion != topology.getShardMap().getVersion()) {
             voterSetsVersion = topology.getShardMap().getVersion();
             voterSets = topology.listVoterSets();
@@ -166,6 +170,10 @@ public final class FailureDetector {
             standby.startStandby();
         }
         standby.updateVoterSets(voterSets);
+    }
+
+    private void updateRelay(Peer peer) {
+        peer.relay = RelayChoice.chooseRelay(runtime, topology.getPeers(), peer);
     }
 
     private void updateSuspicion(Peer peer, long nowNanos) {
@@ -224,11 +232,14 @@ public final class FailureDetector {
             return;
         }
         peer.lastReplyNanos = nowNanos;
+        peer.roundTrips.addSample(roundTripNanos);
         if (reply.getWasDirect()) {
+            peer.directRoundTrips.addSample(roundTripNanos);
             peer.lastDirectReplyNanos = nowNanos;
             peer.minRoundTripNanos = Math.min(peer.minRoundTripNanos, roundTripNanos);
         }
         updateSuspicion(peer, nowNanos);
+        updateRelay(peer);
         if (!isHealthy) {
             // Until its peers hear that it is healthy, their commits wait for a farther majority.
             updateSuspicions(nowNanos);

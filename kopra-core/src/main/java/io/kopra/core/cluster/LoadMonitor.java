@@ -8,6 +8,8 @@ import io.kopra.core.proto.Route;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -39,10 +41,18 @@ public final class LoadMonitor {
     /** The most skipped ticks that count for one pause, so that three pauses are needed to make a node slow. */
     private static final int MAX_SKIPPED_TICKS = 4;
 
+    /** The request rate and the CPU use are averages over this many ticks. */
+    public static final int RATE_WINDOW_TICKS = 5;
+
+    private static final int MAX_SPARE_CPU_PERCENT = 75;
+
+    private record Totals(long timeNanos, long cpuNanos, long requestCount) {}
+
     private static final class PeerLoad {
         final int incarnation;
         final FrameDelays frameDelays;
         LoadReport report = LoadReport.getDefaultInstance();
+        final BitSet shedShards = new BitSet();
         boolean hasReported;
         boolean hasLateFrames;
 
@@ -59,7 +69,7 @@ public final class LoadMonitor {
     private final Map<Peer, PeerLoad> peerLoads = new HashMap<>();
     private final DelayCounter requestDelays = new DelayCounter(MAX_DELAY_NANOS);
     private final DelayCounter backlogDelays = new DelayCounter(BACKLOG_DELAY_NANOS - 1);
-    private final LoadReport.Builder ownReport = LoadReport.newBuilder();
+    private final ArrayDeque<Totals> recentTotals = new ArrayDeque<>();
     private final long startNanos;
 
     /** One bit for each tick of the window. The lowest is the latest. */
@@ -73,10 +83,8 @@ public final class LoadMonitor {
     private long nextTickNanos = Long.MAX_VALUE;
     private int skippedTickCount;
 
-    // The totals when the present sample of the rates started.
-    private long sampledNanos;
-    private long sampledCpuNanos;
-    private long sampledRequestCount;
+    private LoadReport ownReport = LoadReport.getDefaultInstance();
+    private BitSet ownShedShards = new BitSet();
 
     /** {@code syncWaitNanos} returns how long the oldest unsynced WAL batch has waited. */
     public LoadMonitor(NodeRuntime runtime, Topology topology, Messenger messenger, LongSupplier syncWaitNanos) {
@@ -85,7 +93,6 @@ public final class LoadMonitor {
         this.messenger = messenger;
         this.syncWaitNanos = syncWaitNanos;
         startNanos = runtime.getNowNanos();
-        sampledNanos = startNanos;
     }
 
     public static boolean isSlow(LoadReport report) {
@@ -95,6 +102,14 @@ public final class LoadMonitor {
     /** A node can be neither slow nor fast. */
     public static boolean isFast(LoadReport report) {
         return report.getLateTickCount() <= MAX_FAST_TICKS;
+    }
+
+    /** Returns whether the node can take more load without delaying the requests that it has. */
+    public static boolean hasSpareCapacity(LoadReport report) {
+        return isFast(report)
+                && !report.getIsOverloaded()
+                && !report.getIsBacklogged()
+                && report.getLoopCpuPercent() < MAX_SPARE_CPU_PERCENT;
     }
 
     /** Called before the messages of each frame are handled. */
@@ -120,7 +135,41 @@ public final class LoadMonitor {
         if (load != null) {
             load.report = report;
             load.hasReported = true;
+            load.shedShards.clear();
+            for (int index = 0; index < report.getShedShardBoundsCount(); index += 2) {
+                load.shedShards.set(report.getShedShardBounds(index), report.getShedShardBounds(index + 1));
+            }
         }
+    }
+
+    public LoadReport getOwnReport() {
+        return ownReport;
+    }
+
+    /** Sets the shards that this node reports as shed. */
+    public void setShedShards(BitSet shards) {
+        ownShedShards = (BitSet) shards.clone();
+        LoadReport.Builder report = ownReport.toBuilder().clearShedShardBounds();
+        for (int first = shards.nextSetBit(0); first >= 0; first = shards.nextSetBit(shards.nextClearBit(first))) {
+            report.addShedShardBounds(first).addShedShardBounds(shards.nextClearBit(first));
+        }
+        ownReport = report.build();
+    }
+
+    /** Returns the shards that the voter of {@code site}, which may be this node, sheds. The caller must not change them. */
+    public BitSet getShedShards(VoterSet voters, int site) {
+        Peer peer = voters.findPeer(site);
+        if (peer == null) {
+            return ownShedShards;
+        }
+        PeerLoad load = peerLoads.get(peer);
+        return load == null ? new BitSet(0) : load.shedShards;
+    }
+
+    /** Returns the latest report of the voter of {@code site}, which may be this node. */
+    public LoadReport getReport(VoterSet voters, int site) {
+        Peer peer = voters.findPeer(site);
+        return peer == null ? ownReport : getReport(peer);
     }
 
     /** Returns whether the peer's present incarnation has sent a report. */
@@ -140,13 +189,18 @@ public final class LoadMonitor {
         return countTicks(lateTicks, tickCount);
     }
 
+    /** Returns in how many of the latest {@code tickCount} ticks requests were backlogged or refused. */
+    public int countOverloadedTicks(int tickCount) {
+        return countTicks(overloadedTicks, tickCount);
+    }
+
     private static int countTicks(int tickBits, int tickCount) {
         return Integer.bitCount(tickBits & ((1 << tickCount) - 1));
     }
 
-    /** Returns whether the latest tick followed a pause of the event loop. */
-    public boolean hasSkippedTicks() {
-        return skippedTickCount > 0;
+    /** Returns how many ticks a pause of the event loop has skipped before the latest one. */
+    public int getSkippedTickCount() {
+        return skippedTickCount;
     }
 
     /** Ends the measurements of one tick, and returns the result. */
@@ -156,7 +210,7 @@ public final class LoadMonitor {
         for (Peer peer : topology.getPeers()) {
             PeerLoad load = peerLoads.get(peer);
             if (load != null) {
-                load.hasLateFrames = load.frameDelays.finishTick();
+                load.hasLateFrames = load.frameDelays.finishTick() || hasSlowerLinkThanItsSite(peer);
                 lateLinkCount += peer.isResponsive() && (load.hasLateFrames || load.report.getHasLateFrames()) ? 1 : 0;
             }
         }
@@ -167,48 +221,59 @@ public final class LoadMonitor {
                 : Math.clamp((nowNanos - nextTickNanos) / tickNanos, 0, MAX_SKIPPED_TICKS);
         nextTickNanos = nowNanos + tickNanos;
         boolean isLate = requestDelays.finishTick()
-                || hasSkippedTicks()
+                || skippedTickCount > 0
                 || syncWaitNanos.getAsLong() > MAX_SYNC_WAIT_NANOS
                 || 2 * lateLinkCount > topology.getPeers().size();
         long previousRefusalCount = refusalCount;
         refusalCount = runtime.events().getCount(EventCounts.Event.OVERLOAD_REFUSALS);
-        boolean isOverloaded = backlogDelays.finishTick() || hasSkippedTicks() || refusalCount > previousRefusalCount;
+        boolean isOverloaded =
+                backlogDelays.finishTick() || skippedTickCount > 0 || refusalCount > previousRefusalCount;
         for (int index = 0; index <= skippedTickCount; index++) {
             lateTicks = (lateTicks << 1) | (isLate ? 1 : 0);
             overloadedTicks = (overloadedTicks << 1) | (isOverloaded ? 1 : 0);
         }
-        sampleRatesIfDue();
-        return ownReport
+        ownReport = sampleRates()
+                .setIsBacklogged(countOverloadedTicks(2) > 0)
                 .setLateTickCount(countLateTicks(WINDOW_TICKS))
                 .setIsOverloaded(countTicks(overloadedTicks, WINDOW_TICKS) >= MIN_OVERLOADED_TICKS)
                 .setIsStarting(runtime.getNowNanos() - startNanos
                         < 2 * WINDOW_TICKS * runtime.intervals().getTickNanos())
                 .build();
+        return ownReport;
     }
 
-    private void sampleRatesIfDue() {
-        long elapsedNanos = runtime.getNowNanos() - sampledNanos;
-        if (elapsedNanos < runtime.intervals().getAcceptTimeoutNanos()) {
-            return;
+    /** A constant delay is the peer's own only if other nodes of its site lack it. Its clients could not avoid the site's. */
+    private boolean hasSlowerLinkThanItsSite(Peer peer) {
+        long maxOtherMicros = peer.getRoundTripMicros() - 2 * MAX_DELAY_NANOS / 1000;
+        return topology.getPeers().stream()
+                .anyMatch(other -> other.getSite() == peer.getSite()
+                        && other.isResponsive()
+                        && other.getRoundTripMicros() > 0
+                        && other.getRoundTripMicros() < maxOtherMicros);
+    }
+
+    /** Returns the report with the latest rates. Those stay 0 until the first window has passed. */
+    private LoadReport.Builder sampleRates() {
+        Totals end = new Totals(
+                runtime.getNowNanos(),
+                runtime.environment().clock().getThreadClock().getCpuNanos(),
+                runtime.events().getCount(EventCounts.Event.REQUESTS));
+        recentTotals.add(end);
+        if (recentTotals.size() <= RATE_WINDOW_TICKS) {
+            return ownReport.toBuilder();
         }
-        long cpuNanos = runtime.environment().clock().getThreadClock().getCpuNanos();
-        long requestCount = runtime.events().getCount(EventCounts.Event.REQUESTS);
-        ownReport
-                .setLoopCpuPercent((int) ((cpuNanos - sampledCpuNanos) * 100 / elapsedNanos))
-                .setRequestsPerSecond((int) ((requestCount - sampledRequestCount) * 1e9 / elapsedNanos));
-        sampledNanos += elapsedNanos;
-        sampledCpuNanos = cpuNanos;
-        sampledRequestCount = requestCount;
+        Totals start = recentTotals.remove();
+        long elapsedNanos = Math.max(1, end.timeNanos() - start.timeNanos());
+        return ownReport.toBuilder()
+                .setLoopCpuPercent((int) ((end.cpuNanos() - start.cpuNanos()) * 100 / elapsedNanos))
+                .setRequestsPerSecond((int) ((end.requestCount() - start.requestCount()) * 1e9 / elapsedNanos));
     }
 
     /** Called with each heartbeat, whose frames the reports share. */
-    public void sendReports(int shedShardCount) {
+    public void sendReports() {
         for (Peer peer : topology.getPeers()) {
             PeerLoad load = peerLoads.get(peer);
-            LoadReport.Builder report = ownReport
-                    .clone()
-                    .setShedShardCount(shedShardCount)
-                    .setHasLateFrames(load != null && load.hasLateFrames);
+            LoadReport.Builder report = ownReport.toBuilder().setHasLateFrames(load != null && load.hasLateFrames);
             messenger.sendToMember(
                     peer.getMemberId(),
                     Lane.CONTROL,

@@ -19,7 +19,6 @@ import io.kopra.core.wire.FieldWriter;
 import io.kopra.core.wire.ReplicaMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -272,20 +271,10 @@ public final class Messenger {
         pacedSequencesByMemberId.merge(memberId, syncedSequence.getAsLong(), Math::max);
     }
 
-    /** Returns the nearest peer with a direct link to both ends, if the direct link to a peer is down. */
+    /** Returns the peer that passes on the frames for the member, or null if they take the direct link. */
     private @Nullable Peer findRelay(int memberId) {
         Peer receiver = topology.findPeer(memberId);
-        if (receiver == null) {
-            return findSiteRelay(memberId);
-        }
-        if (receiver.isLinked) {
-            return null;
-        }
-        return topology.getPeers().stream()
-                .filter(peer -> peer.isLinked
-                        && peer.lastHeartbeat.getLinkedMemberIdsList().contains(memberId))
-                .min(Comparator.comparingLong(peer -> peer.minRoundTripNanos))
-                .orElse(null);
+        return receiver == null ? findSiteRelay(memberId) : receiver.relay;
     }
 
     /** A member that is no peer sends no heartbeats. Its link counts as down if those to all peers in its site are. */
@@ -294,10 +283,10 @@ public final class Messenger {
         Peer relay = null;
         for (Peer peer : topology.getPeers()) {
             if (member != null && peer.getSite() == member.getSite()) {
-                if (peer.isLinked) {
+                if (peer.isLinked && peer.relay == null) {
                     return null;
                 }
-                relay = relay == null ? findRelay(peer.getMemberId()) : relay;
+                relay = relay == null ? peer.relay : relay;
             }
         }
         return relay;
@@ -305,10 +294,8 @@ public final class Messenger {
 
     /** Sends {@code message} over the direct link to a peer that is otherwise reached through a relay. */
     void probeDirectLink(Peer peer, NodeMessage message) {
-        if (findRelay(peer.getMemberId()) != null) {
-            Frame.Builder frame = headerFactory.get().setReceiverMemberId(peer.getMemberId());
-            transmitFrame(peer.getMember(), Lane.CONTROL, frame.addNodeMessages(message));
-        }
+        Frame.Builder frame = headerFactory.get().setReceiverMemberId(peer.getMemberId());
+        transmitFrame(peer.getMember(), Lane.CONTROL, frame.addNodeMessages(message));
     }
 
     /** Answers a frame from another map version: with this node's map if it is newer, or else with just its version. */

@@ -3,6 +3,7 @@ package io.kopra.core.cluster;
 import io.kopra.api.proto.Member;
 import io.kopra.core.proto.Heartbeat;
 import io.kopra.core.proto.StorageStall;
+import org.jspecify.annotations.Nullable;
 
 /** A member that shares a shard with this node, and what this node has observed of it. */
 public final class Peer {
@@ -12,6 +13,10 @@ public final class Peer {
     boolean isSuspected;
     StorageStall storageStall = StorageStall.STORAGE_STALL_NONE;
     boolean isLinked = true;
+
+    @Nullable
+    Peer relay;
+
     boolean isResponsive = true;
     boolean isDisconnected;
 
@@ -21,7 +26,10 @@ public final class Peer {
     long lastFrameNanos;
     long lastReplyNanos;
     long lastDirectReplyNanos;
-    long minRoundTripNanos = Long.MAX_VALUE;
+    long minRoundTripNanos = RecentRoundTrips.UNKNOWN;
+    long slowLinkUntilNanos = Long.MIN_VALUE;
+    final RecentRoundTrips roundTrips = new RecentRoundTrips();
+    final RecentRoundTrips directRoundTrips = new RecentRoundTrips();
     long lastUnsuspectedNanos;
     Heartbeat lastHeartbeat = Heartbeat.newBuilder().setIsHealthy(true).build();
 
@@ -85,7 +93,7 @@ public final class Peer {
         return lastFrameNanos;
     }
 
-    /** Returns whether messages from this node reach the peer without a relay. */
+    /** Returns whether the direct link to the peer works, however slowly. */
     public boolean isLinked() {
         return isLinked;
     }
@@ -98,8 +106,13 @@ public final class Peer {
         return lastUnsuspectedNanos;
     }
 
-    /** Returns the shortest round trip observed, or 0 if there was none. */
+    /** Returns the shortest recent round trip, direct or through a relay, or 0 if there was none. */
     public int getRoundTripMicros() {
-        return minRoundTripNanos == Long.MAX_VALUE ? 0 : (int) Math.max(1, minRoundTripNanos / 1000);
+        return roundTrips.getMicros();
+    }
+
+    /** Returns the shortest round trip that the direct link has ever had, or 0 if there was none. */
+    int getDistanceMicros() {
+        return RecentRoundTrips.convertToMicros(minRoundTripNanos);
     }
 }

@@ -3,7 +3,9 @@ package io.kopra.core.cluster;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Heartbeat;
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -112,6 +114,14 @@ public final class VoterSet {
         return SiteSets.countSites(otherSites) >= getMajority() ? standbySites : 0;
     }
 
+    /** Returns the first shard above {@code shard} at which a site's standby starts, or {@link Integer#MAX_VALUE}. */
+    public int findNextStandbyShard(int shard) {
+        return Arrays.stream(firstStandbyShards)
+                .filter(first -> first > shard)
+                .min()
+                .orElse(Integer.MAX_VALUE);
+    }
+
     /** Like {@link #getStandbySites}, without this node's site. */
     public int getStandbyPeerSites(int shard) {
         return SiteSets.remove(getStandbySites(shard), ownSite);
@@ -159,41 +169,57 @@ public final class VoterSet {
         return sites;
     }
 
-    /** Returns the measured round trip between two sites, or {@link Integer#MAX_VALUE} if it is unknown. */
+    /** Returns the recent round trip between two sites, or {@link Integer#MAX_VALUE} if it is unknown. */
     public int getRoundTripMicros(int fromSite, int toSite) {
-        if (fromSite == toSite) {
+        Peer peer = peers[toSite];
+        return fromSite == ownSite && peer != null && peer.getRoundTripMicros() > 0
+                ? peer.getRoundTripMicros()
+                : getDistanceMicros(fromSite, toSite);
+    }
+
+    /**
+     * Returns the shortest round trip that {@code fromSite}, or else {@code toSite}, has ever measured to the other, or {@link
+     * Integer#MAX_VALUE}. Choices that outlast a slow link depend on this.
+     */
+    public int getDistanceMicros(int fromSite, int toSite) {
+        int micros = getReportedDistanceMicros(fromSite, toSite);
+        return micros == Integer.MAX_VALUE ? getReportedDistanceMicros(toSite, fromSite) : micros;
+    }
+
+    /** Like {@link #getDistanceMicros}, by the measurements of {@code reportingSite} alone. */
+    public int getReportedDistanceMicros(int reportingSite, int otherSite) {
+        if (reportingSite == otherSite) {
             return 0;
         }
-        Peer from = peers[fromSite];
+        Peer reporter = peers[reportingSite];
         int micros;
-        if (from == null) {
-            micros = Objects.requireNonNull(peers[toSite]).getRoundTripMicros();
+        if (reporter == null) {
+            micros = Objects.requireNonNull(peers[otherSite]).getDistanceMicros();
         } else {
-            Heartbeat report = from.lastHeartbeat;
-            micros = toSite < report.getRoundTripMicrosCount() ? report.getRoundTripMicros(toSite) : 0;
+            Heartbeat report = reporter.lastHeartbeat;
+            micros = otherSite < report.getDistanceMicrosCount() ? report.getDistanceMicros(otherSite) : 0;
         }
         return micros == 0 ? Integer.MAX_VALUE : micros;
     }
 
-    /** Like {@link #findNearestSite}, and returns -1 unless the round trip to every candidate has been measured. */
-    public int findMeasuredNearestSite(int fromSite, int candidates) {
-        for (int site = 0; site < peers.length; site++) {
-            if (SiteSets.contains(candidates, site) && getRoundTripMicros(fromSite, site) == Integer.MAX_VALUE) {
-                return -1;
-            }
-        }
-        return findNearestSite(fromSite, candidates);
+    /** Returns the site among {@code candidates} with the least distance from {@code fromSite}, or -1 if there is none. */
+    public int findNearestSite(int fromSite, int candidates) {
+        return findMinimumSite(candidates, site -> getDistanceMicros(fromSite, site));
     }
 
-    /** Returns the site among {@code candidates} that is nearest to {@code fromSite}, or -1 if there is none. */
-    public int findNearestSite(int fromSite, int candidates) {
-        int nearest = -1;
+    /** Returns the site among {@code candidates} with the shortest recent round trip from this node, or -1 if there is none. */
+    public int findFastestSite(int candidates) {
+        return findMinimumSite(candidates, site -> getRoundTripMicros(ownSite, site));
+    }
+
+    private int findMinimumSite(int candidates, IntUnaryOperator measure) {
+        int minimumSite = -1;
         for (int site = 0; site < peers.length; site++) {
             if (SiteSets.contains(candidates, site)
-                    && (nearest < 0 || getRoundTripMicros(fromSite, site) < getRoundTripMicros(fromSite, nearest))) {
-                nearest = site;
+                    && (minimumSite < 0 || measure.applyAsInt(site) < measure.applyAsInt(minimumSite))) {
+                minimumSite = site;
             }
         }
-        return nearest;
+        return minimumSite;
     }
 }

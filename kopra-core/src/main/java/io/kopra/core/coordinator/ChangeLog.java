@@ -210,20 +210,22 @@ public final class ChangeLog {
             VoterSet voters = topology.findVoters(accept.shard);
             for (int sites = findMissingSites(accept); voters != null && sites != 0; sites &= sites - 1) {
                 Peer peer = Objects.requireNonNull(voters.findPeer(Integer.numberOfTrailingZeros(sites)));
-                addStoredChange(peer, accept, sequence);
+                addStoredChange(voters, peer, accept, sequence);
             }
         }
         storeLists(sequence);
     }
 
     /**
-     * A connected successor gets its changes with its grants, so that it can substitute at once. A disconnected one gets
-     * them in its backlog, so that they do not delay the leases for its own groups when it returns.
+     * A connected successor gets its changes with its grants, so that it can substitute at once. One that is disconnected
+     * or on standby gets them in its backlog, so that they do not delay the leases for its own groups when it returns.
      */
-    private void addStoredChange(Peer peer, RecentAccept accept, long sequence) {
+    private void addStoredChange(VoterSet voters, Peer peer, RecentAccept accept, long sequence) {
         boolean isSuccessor = SiteSets.contains(accept.recipients.successorSites(), peer.getSite());
         if (SiteSets.contains(accept.recipients.readerSites(), peer.getSite())
-                || (isSuccessor && peer.isResponsive())) {
+                || (isSuccessor
+                        && peer.isResponsive()
+                        && !SiteSets.contains(voters.getStandbySites(accept.shard), peer.getSite()))) {
             readerLists.addChange(peer.getMemberId(), accept.toListedChange());
             return;
         }

@@ -1,54 +1,57 @@
 package io.kopra.core.coordinator;
 
-import io.kopra.api.proto.Redirect;
-import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.LoadMonitor;
-import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
-import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.LoadReport;
+import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * Decides which shards a slow or restarted node <i>sheds</i>: its successor leads their groups, serves their reads and
- * gets their clients' requests, while this node goes on voting. Any decision is safe; it affects only speed
- * (journal/slow-machines.md).
+ * Decides how many shards a slow, overloaded or restarted node <i>sheds</i>. It goes on voting in them, and {@link Successors}
+ * chooses who serves them. Each tick sheds or takes back at most one block, so that the receivers' reports show the effect
+ * before they are overloaded. Any decision is safe; it affects only speed (journal/successors.md).
  */
 public final class ShardShedding {
-    /** The requests a second that one tick takes back.  */
+    private static final int BLOCK_COUNT = 32;
+
+    /** The requests a second that one tick takes back while the node warms up. */
     private static final int STEP_REQUESTS_PER_SECOND = 400;
 
-    private static final int SATURATED_CPU_PERCENT = 80;
+    /** From this CPU use on, a node's load can explain its late ticks. */
+    private static final int BUSY_CPU_PERCENT = 60;
+
+    /** From the shedding of a block until its receiver's report includes all of its load. */
+    private static final int REPORT_DELAY_TICKS = LoadMonitor.RATE_WINDOW_TICKS + 2;
+
     private static final int RATE_SMOOTHING_TICKS = 50;
 
-    /** A node has recovered while few of this many ticks are late. */
+    /** A node has recovered while few of this many ticks show the cause of its shedding. */
     private static final int RECOVERY_TICKS = 10;
 
-    private static final int MAX_RECOVERED_LATE_TICKS = 3;
+    private static final int MAX_RECOVERED_TICKS = 3;
 
-    /** A successor that is slow for longer is not just working off the requests that had waited for this node. */
-    private static final int MAX_SLOW_SUCCESSOR_TICKS = 50;
+    /** A successor that is overloaded for longer is not just working off the requests that had waited for this node. */
+    private static final int MAX_OVERLOADED_SUCCESSOR_TICKS = 15;
 
+    /** The backoff after shedding every shard. It is shorter in proportion for fewer, down to a fifth. */
     private static final int MIN_BACKOFF_LEASES = 10;
+
     private static final int MAX_BACKOFF_LEASES = 160;
 
-    /**
-     * For this long after its start, a slow node is taken to be compiling its code, for which it needs its load. A
-     * restarted node sheds nevertheless if it is overloaded, because its requests would fail.
-     */
+    /** For this long after its start, a slow node is taken to be compiling its code, for which it needs its load. */
     private static final int WARM_UP_LEASES = 30;
 
-    private enum Phase {
-        SERVING,
-        /** The node sheds every shard, and holds no lease, so that no commit waits for it. */
-        SHEDDING,
-        RESUMING
+    private enum Cause {
+        RESTART,
+        SLOWNESS,
+        OVERLOAD
     }
 
     private final NodeRuntime runtime;
@@ -56,326 +59,316 @@ public final class ShardShedding {
     private final LoadMonitor monitor;
     private final LeaseHolder leases;
     private final ShardTerms terms;
-    private final boolean isRestart;
+    private final Successors successors;
     private final long warmUpEndNanos;
+    private final BitSet shedShards = new BitSet();
 
-    private Phase phase;
-    private double shedFraction;
-    private Redirect redirect = Redirect.getDefaultInstance();
-    private Redirect takeoverRedirect = Redirect.getDefaultInstance();
+    private List<ShardRun> runs = List.of();
+    private int votingShardCount;
+    private Cause cause = Cause.RESTART;
+
+    /** The backoff has ended, and no block has been shed since. */
+    private boolean isResuming;
+
+    private boolean hasTakenBackShards = true;
+
+    /** The shards that the pace allows this node to take back. */
+    private double shardCredit;
 
     /** How long the node must have recovered before it resumes. Without its load, a slow node may look fast. */
     private long backoffNanos;
 
-    private long resumeNanos;
-    private long earliestShedNanos;
+    private long recoveredSinceNanos;
     private long lastSheddingNanos;
-    private int slowSuccessorTickCount;
+
+    /** One bit for each recent tick that has shed a block. The lowest is the latest. */
+    private int blockTicks;
+
+    private long rateRiseEndNanos;
+    private int overloadedSuccessorTickCount;
     private double smoothedRequestRate;
-    private boolean hasSheddingPeer;
 
-    // Derived from the shard map of this version.
-    private long shardMapVersion;
-    private int[] votingShards = new int[0];
-    private List<VoterSet> voterSets = List.of();
+    /** The request rate at which the node last had to shed a block. */
+    private int excessiveRequestRate;
 
-    /** {@code isRestart} if other sites may have taken over from an earlier incarnation. */
     public ShardShedding(
             NodeRuntime runtime,
-            Topology topology,
+            LocalVoter localVoter,
             LoadMonitor monitor,
             LeaseHolder leases,
-            ShardTerms terms,
-            boolean isRestart) {
+            Successors successors) {
         this.runtime = runtime;
-        this.topology = topology;
+        topology = localVoter.topology();
+        terms = localVoter.terms();
         this.monitor = monitor;
         this.leases = leases;
-        this.terms = terms;
-        this.isRestart = isRestart;
-        earliestShedNanos = runtime.getNowNanos();
+        this.successors = successors;
+        recoveredSinceNanos = runtime.getNowNanos();
+        rateRiseEndNanos = recoveredSinceNanos;
         warmUpEndNanos =
-                runtime.getNowNanos() + WARM_UP_LEASES * runtime.intervals().leaseNanos();
-        phase = isRestart ? Phase.SHEDDING : Phase.SERVING;
-        if (isRestart) {
-            shedFraction = 1;
-            resumeNanos = runtime.getNowNanos() + runtime.intervals().leaseNanos();
-            redirect = createFullRedirect(topology.getShardMap());
+                recoveredSinceNanos + WARM_UP_LEASES * runtime.intervals().leaseNanos();
+        // Other sites may have taken over from an earlier incarnation.
+        if (localVoter.incarnation() > 1) {
+            shedShards.set(0, topology.getShardMap().getShardsCount());
+            leases.setDecliningGrants(true);
         }
-    }
-
-    /** Returns the redirect of a node that has restarted, and does not know its successor yet. */
-    public static Redirect createFullRedirect(ShardMap shardMap) {
-        return Redirect.newBuilder().setShardCount(shardMap.getShardsCount()).build();
-    }
-
-    /** Returns what this node's clients should send to another site. */
-    public Redirect getRedirect() {
-        return takeoverRedirect.getShardCount() > redirect.getShardCount() ? takeoverRedirect : redirect;
     }
 
     /** Returns how many of its own shards this node sheds. */
     public int countShedShards() {
-        return (int) Math.ceil(shedFraction * votingShards.length);
-    }
-
-    /** Returns whether the voter of {@code site}, which may be this node, sheds {@code shard}. */
-    public boolean isShed(VoterSet voters, int site, int shard) {
-        Peer peer = voters.findPeer(site);
-        if (peer != null && peer.isSuspected()) {
-            return false;
-        }
-        int shardCount = peer == null
-                ? redirect.getShardCount()
-                : monitor.getReport(peer).getShedShardCount();
-        return shard >= topology.getShardMap().getShardsCount() - shardCount;
-    }
-
-    /** Returns the sites that shed {@code shard}, and whose term there another site holds by now. */
-    public int findOffloadedSites(VoterSet voters, int shard, ShardTerms terms) {
-        int sites = 0;
-        if (phase != Phase.SERVING || hasSheddingPeer) {
-            for (int site = 0; site < voters.getSiteCount(); site++) {
-                sites |=
-                        terms.getHolderSite(shard, site) != site && isShed(voters, site, shard) ? SiteSets.of(site) : 0;
-            }
-        }
-        return sites;
+        return Math.min(votingShardCount, shedShards.cardinality());
     }
 
     /** Called once per tick, before the takeovers and the lease requests. */
     public void runTick(boolean isReportDue) {
         LoadReport own = monitor.finishTick();
-        hasSheddingPeer = topology.getPeers().stream()
-                .anyMatch(peer -> monitor.getReport(peer).getShedShardCount() > 0);
-        delaySheddingIfRateRose(own.getRequestsPerSecond());
-        if (phase != Phase.SERVING || LoadMonitor.isSlow(own)) {
-            updateShards();
-            int successorSite = findSuccessorSite();
-            updatePhase(own, listSuccessors(successorSite));
-            updateRedirect(successorSite);
-            leases.setDecliningGrants(phase == Phase.SHEDDING);
+        blockTicks <<= 1;
+        detectRateRise(own.getRequestsPerSecond());
+        if (!shedShards.isEmpty() || LoadMonitor.isSlow(own) || own.getIsOverloaded()) {
+            updateRuns();
+            // A node that was stalled or is cut off suspects peers that have not failed, and takes no shard back. It
+            // may
+            // shed, because every tick of a node that stalls repeatedly can follow a stall.
+            boolean isConnected =
+                    runs.isEmpty() || runs.stream().anyMatch(run -> run.voters().hasResponsiveMajority());
+            if (!tryShedBlock(own) && isConnected && hasPeerReports()) {
+                takeBackShards(own);
+            }
+            monitor.setShedShards(shedShards);
+            if (isConnected) {
+                // No commit waits for a node that holds no lease.
+                leases.setDecliningGrants(
+                        !isResuming && !shedShards.isEmpty() && runs.stream().noneMatch(this::servesAnyHome));
+            }
         }
-        takeoverRedirect = computeTakeoverRedirect();
         if (isReportDue) {
-            monitor.sendReports(redirect.getShardCount());
+            monitor.sendReports();
         }
     }
 
-    /**
-     * Returns the last shards that another site leads and this node cannot read yet, as after an outage. Forwarding their requests
-     * would load this node while it catches up, and costs the successor more than serving the clients (journal/log-stream.md).
-     */
-    private Redirect computeTakeoverRedirect() {
-        int shardCount = topology.getShardMap().getShardsCount();
-        Redirect.Builder builder = Redirect.newBuilder();
-        for (int shard = shardCount - 1; shard >= 0; shard--) {
-            VoterSet voters = topology.findVotersIfVoting(shard);
-            if (voters != null) {
-                Peer holder = voters.findPeer(terms.getHolderSite(shard, topology.getSite()));
-                boolean canReadLocally = !voters.isOnStandby(shard) && leases.hasMajorityGrant(voters);
-                if (holder == null || holder.isSuspected() || canReadLocally) {
-                    break;
-                }
-                builder.setShardCount(shardCount - shard).setSite(topology.getSiteName(holder.getSite()));
-            }
-        }
-        return builder.build();
+    private void updateRuns() {
+        monitor.setShedShards(shedShards);
+        runs = successors.listRuns();
+        BitSet votingShards = new BitSet();
+        runs.forEach(run -> votingShards.set(run.firstShard(), run.endShard()));
+        shedShards.and(votingShards);
+        votingShardCount = votingShards.cardinality();
+    }
+
+    private boolean hasPeerReports() {
+        return topology.getPeers().stream().allMatch(peer -> peer.isSuspected() || monitor.hasReport(peer));
+    }
+
+    private boolean servesAnyHome(ShardRun run) {
+        return IntStream.range(0, topology.getSiteCount())
+                .anyMatch(homeSite -> SiteSets.contains(topology.getStorageSites(), homeSite)
+                        && successors.chooseServingSite(run, homeSite) == topology.getSite());
     }
 
     /** A node whose load has just doubled is slow because of that load, or of the code that it compiles for it. */
-    private void delaySheddingIfRateRose(int requestRate) {
-        // The load that a restarted node takes back is no rise.
-        if (phase != Phase.SERVING || (isRestart && isWarmingUp())) {
+    private void detectRateRise(int requestRate) {
+        // The load that a node takes back is no rise.
+        if (!shedShards.isEmpty()) {
             smoothedRequestRate = Math.max(smoothedRequestRate, requestRate);
             return;
         }
         if (requestRate > 2 * smoothedRequestRate + STEP_REQUESTS_PER_SECOND) {
-            delayShedding(RATE_SMOOTHING_TICKS * runtime.intervals().getTickNanos());
+            rateRiseEndNanos = runtime.getNowNanos()
+                    + RATE_SMOOTHING_TICKS * runtime.intervals().getTickNanos();
         }
         smoothedRequestRate += (requestRate - smoothedRequestRate) / RATE_SMOOTHING_TICKS;
     }
 
-    private void delayShedding(long delayNanos) {
-        earliestShedNanos = Math.max(earliestShedNanos, runtime.getNowNanos() + delayNanos);
-    }
-
-    private void updatePhase(LoadReport own, List<Peer> successors) {
-        List<LoadReport> reports = successors.stream().map(monitor::getReport).toList();
-        if (!voterSets.isEmpty() && voterSets.stream().noneMatch(VoterSet::hasResponsiveMajority)) {
-            // This node was stalled or is cut off, so it suspects peers that have not failed, and takes no shard back.
-            // It may shed, because every tick of a node that stalls repeatedly can follow a stall.
-            if (phase != Phase.SHEDDING
-                    && !successors.isEmpty()
-                    && canOthersServe(successors)
-                    && shouldShed(own, reports)) {
-                startShedding();
-            }
-            return;
+    /** Sheds shards whose receivers are the least busy, and returns whether there were any. */
+    private boolean tryShedBlock(LoadReport own) {
+        if (monitor.countLateTicks(2) == 0) {
+            return false;
         }
-        if (successors.isEmpty() || !canOthersServe(successors)) {
-            if (phase != Phase.SERVING) {
-                delayShedding(backoffNanos);
-                takeBackFraction(1);
-            }
-        } else if (phase == Phase.SHEDDING) {
-            if (successors.stream().allMatch(monitor::hasReport)) {
-                resumeIfDue(own, reports);
-            }
-        } else if (shouldShed(own, reports)) {
-            startShedding();
-        } else if (phase == Phase.RESUMING
-                && voterSets.stream().allMatch(leases::hasMajorityGrant)
-                && (monitor.countLateTicks(1) == 0 || arePeersSlow())) {
-            takeBackFraction((double) STEP_REQUESTS_PER_SECOND / Math.max(1, findHighestRate(reports)));
+        // A saturated node's CPU use understates its load.
+        int unreportedCpuPercent = Integer.bitCount(blockTicks & ((1 << REPORT_DELAY_TICKS) - 1))
+                * own.getLoopCpuPercent()
+                * 3
+                / (2 * BLOCK_COUNT);
+        List<ShardRun> candidates = runs.reversed().stream()
+                .filter(run -> !shedShards.get(run.firstShard()) && findReceiver(run) >= 0)
+                .filter(run -> getReceiverReport(run).getLoopCpuPercent() + unreportedCpuPercent
+                        < Successors.MAX_RECEIVER_CPU_PERCENT)
+                .sorted(Comparator.comparingInt(run -> getReceiverReport(run).getLoopCpuPercent()))
+                .toList();
+        List<ShardRun> slowRuns = candidates.stream()
+                .filter(run -> isSlowerThanReceiver(own, run))
+                .toList();
+        if (!slowRuns.isEmpty()) {
+            shedBlock(slowRuns, Cause.SLOWNESS);
+            return true;
         }
+        if (!candidates.isEmpty()
+                && own.getIsOverloaded()
+                && monitor.countOverloadedTicks(1) > 0
+                && !LoadMonitor.isFast(own)) {
+            shedBlock(candidates, Cause.OVERLOAD);
+            return true;
+        }
+        return false;
     }
 
-    /** Returns whether the successors and a majority of each shard's voters are live, and shed nothing themselves. */
-    private boolean canOthersServe(List<Peer> successors) {
-        return successors.stream()
-                        .allMatch(peer ->
-                                isServing(peer) && !monitor.getReport(peer).getIsStarting())
-                && voterSets.stream()
-                        .allMatch(voters ->
-                                SiteSets.countSites(voters.selectSites(this::isServing)) > voters.getMajority());
+    private int findReceiver(ShardRun run) {
+        return SiteSets.contains(topology.getStorageSites(), topology.getSite())
+                ? successors.chooseReceiver(run, topology.getSite(), topology.getSite())
+                : -1;
     }
 
-    /** Unlike a suspicion, this does not depend on how promptly this node handles replies. */
-    private boolean isServing(Peer peer) {
-        return !peer.isDisconnected()
-                && peer.getLastHeartbeat().getIsHealthy()
-                && monitor.getReport(peer).getShedShardCount() == 0;
+    private LoadReport getReceiverReport(ShardRun run) {
+        return monitor.getReport(run.voters(), findReceiver(run));
     }
 
-    /** A node that relieves a peer, or serves its catch-up, does not shed, so that an overload cannot travel from site to site. */
-    private boolean shouldShed(LoadReport own, List<LoadReport> successors) {
+    /** Each shed request takes another round trip, so a node that keeps up sheds only if the fault is its machine's. */
+    private boolean isSlowerThanReceiver(LoadReport own, ShardRun run) {
+        LoadReport receiver = getReceiverReport(run);
         return LoadMonitor.isSlow(own)
-                && !hasRecovered()
-                && runtime.getNowNanos() >= earliestShedNanos
-                && !isRelievingPeer()
+                && !isWarmingUp()
+                && runtime.getNowNanos() >= rateRiseEndNanos
+                && LoadMonitor.hasSpareCapacity(receiver)
+                && (own.getLoopCpuPercent() < BUSY_CPU_PERCENT
+                        || own.getRequestsPerSecond() < receiver.getRequestsPerSecond() * 3L / 4)
+                && hasMajorityOfPeers(run)
                 && topology.getPeers().stream()
                         .allMatch(peer ->
-                                peer.isSuspected() || peer.getLastHeartbeat().getStandbyShardCount() == 0)
-                && successors.stream().allMatch(successor -> shouldShedTo(successor, own));
+                                peer.isSuspected() || peer.getLastHeartbeat().getStandbyShardCount() == 0);
     }
 
-    private boolean shouldShedTo(LoadReport successor, LoadReport own) {
-        if (isWarmingUp()) {
-            return isRestart && own.getIsOverloaded() && !successor.getIsOverloaded();
-        }
-        return LoadMonitor.isFast(successor) && (phase == Phase.RESUMING || hasCapacity(successor, own));
+    /** If not, every commit waits for this node's vote, whoever leads. */
+    private static boolean hasMajorityOfPeers(ShardRun run) {
+        return SiteSets.countSites(Successors.findAvailableSites(run.voters()))
+                > run.voters().getMajority();
     }
 
     private boolean isWarmingUp() {
         return runtime.getNowNanos() < warmUpEndNanos;
     }
 
-    /** After a pause, this node also substitutes for healthy peers, because it has handled their replies late. */
-    private boolean isRelievingPeer() {
-        return leases.getSubstitutedSites() != 0
-                && !(monitor.hasSkippedTicks() && topology.getPeers().stream().allMatch(this::isServing));
-    }
-
-    /** A saturated node that serves more than its successor is overloaded, and would overload the successor too. */
-    private static boolean hasCapacity(LoadReport successor, LoadReport own) {
-        return successor.getLoopCpuPercent() < SATURATED_CPU_PERCENT
-                && (own.getLoopCpuPercent() < SATURATED_CPU_PERCENT
-                        || own.getRequestsPerSecond() < successor.getRequestsPerSecond() * 3L / 4);
-    }
-
-    private void startShedding() {
-        long leaseNanos = runtime.intervals().leaseNanos();
-        boolean isRepeated = runtime.getNowNanos() - lastSheddingNanos < MAX_BACKOFF_LEASES * leaseNanos;
-        backoffNanos = Math.clamp(
-                isRepeated ? 4 * backoffNanos : 0, MIN_BACKOFF_LEASES * leaseNanos, MAX_BACKOFF_LEASES * leaseNanos);
-        phase = Phase.SHEDDING;
-        slowSuccessorTickCount = 0;
-        shedFraction = 1;
-        resumeNanos = runtime.getNowNanos() + backoffNanos;
-        runtime.countEvent(EventCounts.Event.SHEDDINGS);
-    }
-
-    private void resumeIfDue(LoadReport own, List<LoadReport> successors) {
-        long nowNanos = runtime.getNowNanos();
-        lastSheddingNanos = nowNanos;
-        int requestRate = own.getRequestsPerSecond() + findHighestRate(successors);
-        slowSuccessorTickCount = successors.stream().anyMatch(LoadMonitor::isSlow) ? slowSuccessorTickCount + 1 : 0;
-        // A node that has shed for overload while it warms up would be overloaded again, even if its peers are slow.
-        boolean mustStayShed =
-                isWarmingUp() && backoffNanos > 0 && successors.stream().noneMatch(LoadReport::getIsOverloaded);
-        if (arePeersSlow() && !mustStayShed) {
-            phase = Phase.RESUMING;
-        } else if (!hasRecovered()) {
-            resumeNanos = Math.max(resumeNanos, nowNanos + backoffNanos);
-        } else if (requestRate == 0 || (backoffNanos == 0 && requestRate <= STEP_REQUESTS_PER_SECOND)) {
-            takeBackFraction(1);
-        } else if (nowNanos >= resumeNanos || slowSuccessorTickCount > MAX_SLOW_SUCCESSOR_TICKS) {
-            phase = Phase.RESUMING;
+    private void shedBlock(List<ShardRun> candidates, Cause newCause) {
+        if (hasTakenBackShards) {
+            long leaseNanos = runtime.intervals().leaseNanos();
+            boolean isRepeated = runtime.getNowNanos() - lastSheddingNanos < MAX_BACKOFF_LEASES * leaseNanos;
+            backoffNanos = Math.clamp(
+                    isRepeated ? 4 * backoffNanos : 0,
+                    MIN_BACKOFF_LEASES * leaseNanos,
+                    MAX_BACKOFF_LEASES * leaseNanos);
+            runtime.countEvent(EventCounts.Event.SHEDDINGS);
+        }
+        cause = newCause;
+        blockTicks |= 1;
+        isResuming = false;
+        hasTakenBackShards = false;
+        recoveredSinceNanos = runtime.getNowNanos();
+        excessiveRequestRate = monitor.getOwnReport().getRequestsPerSecond();
+        int remainingCount = Math.ceilDiv(votingShardCount, BLOCK_COUNT) * (1 + monitor.getSkippedTickCount());
+        for (ShardRun run : candidates) {
+            int shardCount = Math.min(remainingCount, run.countShards());
+            shedShards.set(run.endShard() - shardCount, run.endShard());
+            remainingCount -= shardCount;
         }
     }
 
-    private boolean hasRecovered() {
-        return monitor.countLateTicks(RECOVERY_TICKS) <= MAX_RECOVERED_LATE_TICKS;
+    private void takeBackShards(LoadReport own) {
+        listShedRuns().stream().filter(this::lacksSuccessor).forEach(run -> takeBackShards(run, run.countShards()));
+        List<ShardRun> shedRuns = listShedRuns();
+        if (shedRuns.isEmpty()) {
+            return;
+        }
+        lastSheddingNanos = runtime.getNowNanos();
+        if (countImpairedTicks(RECOVERY_TICKS) > MAX_RECOVERED_TICKS) {
+            recoveredSinceNanos = lastSheddingNanos;
+        }
+        boolean hasRecovered = recoveredSinceNanos < lastSheddingNanos;
+        List<LoadReport> reports = shedRuns.stream().map(this::getHolderReport).toList();
+        overloadedSuccessorTickCount =
+                reports.stream().anyMatch(LoadReport::getIsOverloaded) ? overloadedSuccessorTickCount + 1 : 0;
+        int successorRate = reports.stream()
+                .mapToInt(LoadReport::getRequestsPerSecond)
+                .max()
+                .orElseThrow();
+        int maxIdleRate = cause == Cause.RESTART ? STEP_REQUESTS_PER_SECOND : 0;
+        if (hasRecovered && own.getRequestsPerSecond() + successorRate <= maxIdleRate) {
+            shedRuns.forEach(run -> takeBackShards(run, run.countShards()));
+            return;
+        }
+        boolean arePeersAtFault = cause != Cause.OVERLOAD && arePeersSlow();
+        isResuming |= arePeersAtFault
+                || hasBackoffEnded()
+                || (hasRecovered && overloadedSuccessorTickCount > MAX_OVERLOADED_SUCCESSOR_TICKS);
+        if ((isResuming || (hasRecovered && hasLoadFallen(own)))
+                && (countImpairedTicks(1) == 0 || arePeersAtFault)
+                && shedRuns.stream().anyMatch(run -> leases.hasMajorityGrant(run.voters()))) {
+            takeBackBlock(shedRuns, successorRate);
+        }
+    }
+
+    /** Returns the shed runs, those of the busiest successor first. */
+    private List<ShardRun> listShedRuns() {
+        return runs.stream()
+                .filter(run -> shedShards.get(run.firstShard()))
+                .sorted(Comparator.comparingInt(run -> -getHolderReport(run).getLoopCpuPercent()))
+                .toList();
+    }
+
+    private LoadReport getHolderReport(ShardRun run) {
+        return monitor.getReport(run.voters(), terms.getHolderSite(run.firstShard(), topology.getSite()));
+    }
+
+    /** Returns whether no other site can serve {@code run} better than this node. */
+    private boolean lacksSuccessor(ShardRun run) {
+        int servingSite = successors.chooseServingSite(run, topology.getSite());
+        return servingSite == topology.getSite()
+                || !SiteSets.contains(topology.getStorageSites(), topology.getSite())
+                || monitor.getReport(run.voters(), servingSite).getIsStarting()
+                || (cause != Cause.OVERLOAD && !hasMajorityOfPeers(run));
+    }
+
+    /** Returns how many of the latest {@code tickCount} ticks show the cause of the shedding. */
+    private int countImpairedTicks(int tickCount) {
+        return cause == Cause.OVERLOAD ? monitor.countOverloadedTicks(tickCount) : monitor.countLateTicks(tickCount);
+    }
+
+    private boolean hasBackoffEnded() {
+        double shedFraction = (double) shedShards.cardinality() / votingShardCount;
+        long delayNanos = cause == Cause.RESTART
+                ? runtime.intervals().leaseNanos()
+                : (long) (backoffNanos * Math.max(0.2, shedFraction));
+        return runtime.getNowNanos() - recoveredSinceNanos >= delayNanos;
+    }
+
+    /** Returns whether another block would leave the rate a quarter below the one that overloaded this node. */
+    private boolean hasLoadFallen(LoadReport own) {
+        long servedCount = (long) votingShardCount - shedShards.cardinality();
+        return cause == Cause.OVERLOAD
+                && own.getRequestsPerSecond() * (servedCount + Math.ceilDiv(votingShardCount, BLOCK_COUNT))
+                        < excessiveRequestRate * servedCount * 3 / 4;
     }
 
     /** Returns whether most peers are slow, which makes this node's links late too. */
     private boolean arePeersSlow() {
-        return 2
-                        * topology.getPeers().stream()
-                                .map(monitor::getReport)
-                                .filter(LoadMonitor::isSlow)
-                                .count()
-                > topology.getPeers().size();
+        long slowCount = topology.getPeers().stream()
+                .map(monitor::getReport)
+                .filter(LoadMonitor::isSlow)
+                .count();
+        return 2 * slowCount > topology.getPeers().size();
     }
 
-    private void takeBackFraction(double fraction) {
-        shedFraction = Math.max(0, shedFraction - fraction);
-        if (shedFraction == 0) {
-            phase = Phase.SERVING;
+    private void takeBackBlock(List<ShardRun> shedRuns, int successorRate) {
+        double blockShardCount = Math.ceilDiv(votingShardCount, BLOCK_COUNT);
+        double warmUpShardCount = (double) votingShardCount * STEP_REQUESTS_PER_SECOND / Math.max(1, successorRate);
+        shardCredit = shardCredit % 1 + (isWarmingUp() ? warmUpShardCount : blockShardCount);
+        for (ShardRun run : shedRuns) {
+            int shardCount = Math.min((int) shardCredit, run.countShards());
+            takeBackShards(run, shardCount);
+            shardCredit -= shardCount;
         }
     }
 
-    private static int findHighestRate(List<LoadReport> reports) {
-        return reports.stream().mapToInt(LoadReport::getRequestsPerSecond).max().orElse(0);
-    }
-
-    private void updateShards() {
-        if (shardMapVersion != topology.getShardMap().getVersion()) {
-            shardMapVersion = topology.getShardMap().getVersion();
-            votingShards = IntStream.range(0, topology.getShardMap().getShardsCount())
-                    .filter(shard -> topology.findVotersIfVoting(shard) != null)
-                    .toArray();
-            voterSets = topology.listVoterSets().stream()
-                    .filter(voters -> voters.isVoting(topology.getSite()))
-                    .toList();
-        }
-    }
-
-    /** Returns the site that {@link Takeovers} chooses, or -1 if there is none. */
-    private int findSuccessorSite() {
-        int site = topology.getSite();
-        return voterSets.isEmpty()
-                ? -1
-                : voterSets.getFirst().findNearestSite(site, SiteSets.remove(topology.getStorageSites(), site));
-    }
-
-    private List<Peer> listSuccessors(int site) {
-        return voterSets.stream()
-                .filter(voters -> site >= 0 && voters.isVoting(site))
-                .map(voters -> Objects.requireNonNull(voters.findPeer(site)))
-                .distinct()
-                .toList();
-    }
-
-    private void updateRedirect(int successorSite) {
-        int shedCount = countShedShards();
-        redirect = shedCount == 0
-                ? Redirect.getDefaultInstance()
-                : Redirect.newBuilder()
-                        .setShardCount(
-                                topology.getShardMap().getShardsCount() - votingShards[votingShards.length - shedCount])
-                        .setSite(topology.getSiteName(successorSite))
-                        .build();
+    private void takeBackShards(ShardRun run, int shardCount) {
+        shedShards.clear(run.firstShard(), run.firstShard() + shardCount);
+        hasTakenBackShards = true;
     }
 }

@@ -1,17 +1,21 @@
 package io.kopra.core.coordinator;
 
+import io.kopra.api.proto.Redirect;
+import io.kopra.api.proto.Succession;
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.SiteSets;
+import io.kopra.core.proto.TermTable;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
+import java.util.List;
 
 /**
- * Decides when this node substitutes for another site, takes over that site's rounds, and takes its own back. Any
- * decision is safe; it affects only speed (journal/takeover.md).
+ * Starts the terms and substitutions that {@link Successors} assigns to this node, and tells clients who holds the terms
+ * (journal/takeover.md).
  */
 public final class Takeovers {
     /** A returning site forwards the reads of the groups that it has yet to repair, also after it has read its lists. */
@@ -23,9 +27,12 @@ public final class Takeovers {
     private final ShardTerms terms;
     private final LeaseHolder leases;
     private final LeaseGrantor grantor;
-    private final ShardShedding shedding;
+    private final Successors successors;
     /** By site, until when this node substitutes for it. */
     private final long[] substitutionEndNanos;
+
+    private Redirect redirect = Redirect.getDefaultInstance();
+    private TermTable redirectTerms = TermTable.getDefaultInstance();
 
     public Takeovers(
             NodeRuntime runtime,
@@ -34,14 +41,14 @@ public final class Takeovers {
             ShardTerms terms,
             LeaseHolder leases,
             LeaseGrantor grantor,
-            ShardShedding shedding) {
+            Successors successors) {
         this.runtime = runtime;
         this.topology = topology;
         this.detector = detector;
         this.terms = terms;
         this.leases = leases;
         this.grantor = grantor;
-        this.shedding = shedding;
+        this.successors = successors;
         substitutionEndNanos = new long[topology.getSiteCount()];
     }
 
@@ -49,76 +56,73 @@ public final class Takeovers {
     public void updateTakeovers() {
         // A node that has just been cut off or paused suspects peers that have not failed.
         boolean isStable = detector.isStable();
+        List<ShardRun> runs = successors.listRuns();
         int substitutedSites = 0;
         for (int site = 0; isStable && site < substitutionEndNanos.length; site++) {
             if (SiteSets.contains(topology.getStorageSites(), site)) {
-                boolean holdsTerm = startTerms(site);
+                boolean holdsTerm = startTerms(runs, site);
                 substitutedSites |=
                         site != topology.getSite() && updateSubstitution(site, holdsTerm) ? SiteSets.of(site) : 0;
             }
         }
         terms.saveTerms();
         leases.setSubstitutedSites(substitutedSites);
+        updateRedirect(runs);
     }
 
     /** Starts a term of {@code originSite} in each shard where this node should. Returns whether it holds any. */
-    private boolean startTerms(int originSite) {
-
+    private boolean startTerms(List<ShardRun> runs, int originSite) {
         boolean holdsTerm = false;
-        VoterSet previousVoters = null;
-        boolean isCandidate = false;
-        boolean hasOriginFailed = false;
-        for (int shard = 0; shard < topology.getShardMap().getShardsCount(); shard++) {
-            VoterSet voters = topology.findVotersIfVoting(shard);
-            if (voters == null) {
-                continue;
-            }
-            if (!voters.equals(previousVoters)) {
-                previousVoters = voters;
-                isCandidate = isCandidate(voters, originSite);
-                hasOriginFailed = hasFailed(voters, originSite);
-            }
-            if (terms.getHolderSite(shard, originSite) == topology.getSite()) {
+        for (ShardRun run : runs) {
+            if (terms.getHolderSite(run.firstShard(), originSite) == topology.getSite()) {
                 holdsTerm = true;
-            } else if (isCandidate && isTermAvailable(voters, shard, originSite, hasOriginFailed)) {
-                terms.startTerm(shard, originSite);
-                runtime.countEvent(EventCounts.Event.STARTED_TERMS);
+            } else if (successors.chooseServingSite(run, originSite) == topology.getSite() && canLead(run.voters())) {
+                for (int shard = run.firstShard(); shard < run.endShard(); shard++) {
+                    terms.startTerm(shard, originSite);
+                }
+                runtime.events().countEvents(EventCounts.Event.STARTED_TERMS, run.countShards());
                 holdsTerm = true;
             }
         }
         return holdsTerm;
     }
 
-    /** The origin takes each shard that it does not shed. Its successor takes those, and all of an origin that has failed. */
-    private boolean isTermAvailable(VoterSet voters, int shard, int originSite, boolean hasOriginFailed) {
-        boolean isShed = shedding.isShed(voters, originSite, shard);
-        if (originSite == topology.getSite()) {
-            return !isShed && !voters.isOnStandby(shard);
-        }
-        int holderSite = terms.getHolderSite(shard, originSite);
-        return (hasOriginFailed || isShed)
-                && (holderSite == originSite || !SiteSets.contains(voters.getLiveSites(), holderSite));
+    private boolean canLead(VoterSet voters) {
+        return !runtime.isDiskFull() && voters.hasResponsiveMajority() && leases.hasMajorityGrant(voters);
     }
 
-    /** Returns whether this node is ready to lead, and is the origin or the nearest site to it. */
-    private boolean isCandidate(VoterSet voters, int originSite) {
-        int ownSite = topology.getSite();
-        int otherSites = SiteSets.remove(topology.getStorageSites(), originSite);
-        return (originSite == ownSite || voters.findMeasuredNearestSite(originSite, otherSites) == ownSite)
-                && !runtime.isDiskFull()
-                && voters.hasResponsiveMajority()
-                && leases.hasMajorityGrant(voters);
+    /** Returns the live sites that serve in another's place. It is the same instance for as long as it is equal. */
+    public Redirect getRedirect() {
+        if (!terms.getTable().equals(redirectTerms)) {
+            updateRedirect(successors.listRuns());
+        }
+        return redirect;
     }
 
-    /** A site that only this node cannot hear has not failed: it would take its term back at once. */
-    private static boolean hasFailed(VoterSet voters, int site) {
-        Peer origin = voters.findPeer(site);
-        if (origin == null || SiteSets.contains(voters.getLiveSites(), site)) {
-            return false;
+    private void updateRedirect(List<ShardRun> runs) {
+        Redirect.Builder builder = Redirect.newBuilder();
+        for (int homeSite = 0; homeSite < topology.getSiteCount(); homeSite++) {
+            Succession.Builder last = null;
+            for (ShardRun run : runs) {
+                int holderSite = terms.getHolderSite(run.firstShard(), homeSite);
+                if (holderSite == homeSite || !SiteSets.contains(run.voters().getLiveSites(), holderSite)) {
+                    continue;
+                }
+                String holderName = topology.getSiteName(holderSite);
+                if (last == null
+                        || last.getEndShard() != run.firstShard()
+                        || !last.getServingSite().equals(holderName)) {
+                    last = builder.addSuccessionsBuilder()
+                            .setHomeSite(topology.getSiteName(homeSite))
+                            .setServingSite(holderName)
+                            .setFirstShard(run.firstShard());
+                }
+                last.setEndShard(run.endShard());
+            }
         }
-        int ownAndLinkedSites = voters.selectSites(peer -> peer.isResponsive()
-                && peer.getLastHeartbeat().getLinkedMemberIdsList().contains(origin.getMemberId()));
-        return origin.isResponsive() || SiteSets.countSites(ownAndLinkedSites) == 1;
+        Redirect newRedirect = builder.build();
+        redirect = newRedirect.equals(redirect) ? redirect : newRedirect;
+        redirectTerms = terms.getTable();
     }
 
     /** Returns whether this node substitutes for {@code site}: from its first missed replies until it has caught up. */

@@ -15,9 +15,7 @@ public final class Placements {
     private Placements() {}
 
     public static Placement internPlacement(Placement placement) {
-        return SHARED.internValue(
-                placement,
-                (placement.getHomeSite() * 256 + placement.getFullSites()) * 256 + placement.getReaderSites());
+        return SHARED.internValue(placement, encodeSites(placement));
     }
 
     /** Encodes every field but {@code replica_change_position}. */

@@ -18,6 +18,11 @@ public final class SiteSets {
         return sites & ~of(site);
     }
 
+    /** Returns those of {@code candidates} that are in {@code preferredSites}, or all of them if none is. */
+    public static int preferSites(int candidates, int preferredSites) {
+        return (candidates & preferredSites) == 0 ? candidates : candidates & preferredSites;
+    }
+
     public static int countSites(int sites) {
         return Integer.bitCount(sites);
     }

@@ -19,7 +19,6 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.coordinator.ShardShedding;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.Network;
 import io.kopra.core.erasure.ErasureBarrier;
@@ -255,13 +254,15 @@ public final class Node implements CallHandler {
         return running != null ? running.getShardMap() : startupCheck == null ? null : startupCheck.getShardMap();
     }
 
-    /** Returns what the clients in this node's site should send to another site. */
+    /** Returns which sites serve this node's shards in another's place. */
     public Redirect getRedirect() {
         if (running != null) {
-            return running.getRoles().shedding.getRedirect();
+            return running.getRoles().takeovers.getRedirect();
         }
         ShardMap diskShardMap = Objects.requireNonNull(recovered).shardMap();
-        return diskShardMap == null ? Redirect.getDefaultInstance() : ShardShedding.createFullRedirect(diskShardMap);
+        return diskShardMap == null
+                ? Redirect.getDefaultInstance()
+                : Redirect.newBuilder().setIsStarting(true).build();
     }
 
     @Override

@@ -31,6 +31,7 @@ import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.coordinator.LongestLease;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.coordinator.ShardShedding;
+import io.kopra.core.coordinator.Successors;
 import io.kopra.core.coordinator.Takeovers;
 import io.kopra.core.erasure.ErasureBarrier;
 import io.kopra.core.erasure.ErasureResponder;
@@ -127,7 +128,7 @@ final class Roles {
     private final LegacyErasureMigration legacyErasureMigration;
     private final LongestLease longestLease;
     private final ClusterClocks clocks;
-    private final Takeovers takeovers;
+    final Takeovers takeovers;
     private final Retention retention;
     private final Learner learner;
     private final FullDiskBypass fullDiskBypass;
@@ -198,8 +199,9 @@ final class Roles {
                 backlog);
         longestLease = new LongestLease(runtime, clocks, leases, peerRecords);
         loadMonitor = new LoadMonitor(runtime, topology, messenger, batches::getSyncWaitNanos);
-        shedding = new ShardShedding(runtime, topology, loadMonitor, leases, terms, localVoter.incarnation() > 1);
-        takeovers = new Takeovers(runtime, topology, detector, terms, leases, grantor, shedding);
+        Successors successors = new Successors(runtime, topology, terms, loadMonitor);
+        shedding = new ShardShedding(runtime, localVoter, loadMonitor, leases, successors);
+        takeovers = new Takeovers(runtime, topology, detector, terms, leases, grantor, successors);
 
         retention = new Retention(runtime, localVoter, groupMessenger, batches, replicaLog, changeLog);
         liveLatency = new LiveLatency(runtime.intervals());
@@ -242,7 +244,7 @@ final class Roles {
                 clocks);
         elections = new Elections(
                 runtime, topology, localVoter, messenger, replicas, replicaLog, terms, replicator, leases);
-        LeaderChoice leaderChoice = new LeaderChoice(runtime, topology, detector, terms, leases, shedding);
+        LeaderChoice leaderChoice = new LeaderChoice(runtime, topology, detector, terms, leases, successors);
 
         repairer = new Repairer(
                 runtime,
@@ -291,7 +293,7 @@ final class Roles {
         forwarder = new Forwarder(runtime, topology, messenger, clocks);
         currentReads = new CurrentReads(
                 runtime, localVoter, messenger, groupMessenger, replicas, replicaLog, leases, replicator, repairer);
-        placementPolicy = new PlacementPolicy(runtime, topology, leases);
+        placementPolicy = new PlacementPolicy(runtime, topology, leases, successors);
         promotion = new ReaderPromotion(runtime, localVoter, leaderChoice, placementPolicy, this::submitCall);
         fullDiskBypass = new FullDiskBypass(runtime, localVoter, replicas, retention, this::submitCall);
         standby = detector.getStandby();

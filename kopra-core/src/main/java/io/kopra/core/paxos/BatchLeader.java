@@ -39,11 +39,11 @@ public final class BatchLeader {
         void replicateSeparately(Replica replica, int lateSites);
     }
 
-    /** What the proposals of a batch have in common. {@code standbySites} are not waited for. */
-    record Recipients(VoterSet voters, RecipientSites sites, int rowSites, int standbySites) {
+    /** What the proposals of a batch have in common. {@code standbySites} are not waited for, and {@code omittedSites} get no message. */
+    record Recipients(VoterSet voters, RecipientSites sites, int rowSites, int standbySites, int omittedSites) {
         /** Returns the sites that get the batch's messages, this node's included. */
         int getAddressedSites() {
-            return ~sites.skippedSites() & (~standbySites | sites.readerSites() | sites.successorSites());
+            return ~sites.skippedSites() & ~omittedSites;
         }
     }
 

@@ -1,10 +1,12 @@
 package io.kopra.core.paxos;
 
+import static io.kopra.core.model.SiteSets.preferSites;
+
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
-import io.kopra.core.coordinator.ShardShedding;
+import io.kopra.core.coordinator.Successors;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
@@ -25,7 +27,7 @@ public final class LeaderChoice {
     private final FailureDetector detector;
     private final ShardTerms terms;
     private final LeaseHolder leases;
-    private final ShardShedding shedding;
+    private final Successors successors;
 
     public LeaderChoice(
             NodeRuntime runtime,
@@ -33,20 +35,20 @@ public final class LeaderChoice {
             FailureDetector detector,
             ShardTerms terms,
             LeaseHolder leases,
-            ShardShedding shedding) {
+            Successors successors) {
         this.runtime = runtime;
         this.topology = topology;
         this.detector = detector;
         this.terms = terms;
         this.leases = leases;
-        this.shedding = shedding;
+        this.successors = successors;
     }
 
-    /** Returns whether this node is the group's home, and is healthy and caught up enough to take the group back. */
+    /** Returns whether this node holds the term of the group's home, and is healthy and caught up enough to lead. */
     public boolean canTakeBack(Replica replica, VoterSet voters) {
         Placement placement = replica.getLatestPlacement();
         return Placements.isAssigned(placement)
-                && placement.getHomeSite() == topology.getSite()
+                && terms.getHolderSite(replica.getShard(), placement.getHomeSite()) == topology.getSite()
                 && Placements.isRowSite(getLeadingPlacement(replica), topology.getSite())
                 && replica.hasRows()
                 && (replica.getMark() == null || canCatchUpInElection(replica))
@@ -54,7 +56,6 @@ public final class LeaderChoice {
                 && !voters.mayLackProcedures()
                 && detector.isStable()
                 && !voters.isOnStandby(replica.getShard())
-                && terms.getHolderSite(replica.getShard(), topology.getSite()) == topology.getSite()
                 && leases.hasMajorityGrant(voters);
     }
 
@@ -68,8 +69,8 @@ public final class LeaderChoice {
     }
 
     /**
-     * Returns the site of the highest known ballot if it can lead; otherwise the first that can among the home and the
-     * other full sites in order of distance; otherwise any live site, since a demoted one may still have rows. A full site with
+     * Returns the site of the highest known ballot if it can lead; otherwise the first that can among the holder of the
+     * home's term and the full sites in order of distance; otherwise any live site, since a demoted one may still have rows. A full site with
      * stalled storage is chosen only if no other full site is healthy.
      */
     public int chooseLeaderSite(Replica replica, VoterSet voters, int declinedSites) {
@@ -81,6 +82,7 @@ public final class LeaderChoice {
         int liveSites = voters.getLiveSites() & eligibleSites;
         Placement placement = getLeadingPlacement(replica);
         boolean isAssigned = Placements.isAssigned(placement);
+        int homeSite = isAssigned ? placement.getHomeSite() : ownSite;
         int rowSites = isAssigned ? Placements.getRowSites(placement) : SiteSets.ALL;
         int healthySites = detector.isHealthy() ? liveSites : SiteSets.remove(liveSites, ownSite);
         int stalledSites = (healthySites & rowSites) == 0 ? findStalledSites(voters, eligibleSites & rowSites) : 0;
@@ -95,7 +97,7 @@ public final class LeaderChoice {
             candidates = preferSites(candidates, healthySites);
         }
         candidates = preferSites(
-                candidates, ~(shedding.findOffloadedSites(voters, replica.getShard(), terms) | fullDiskSites));
+                candidates, ~(successors.findOffloadedSites(voters, replica.getShard(), homeSite) | fullDiskSites));
         if (mayHaveOnlyRows(replica, voters) && SiteSets.contains(liveSites, ownSite)) {
             // Only a ballot shows that a site has rows; a successor's term does not. A row site takes the lead once it
             // has them.
@@ -113,7 +115,10 @@ public final class LeaderChoice {
                 && SiteSets.contains(candidates & Placements.getRowSites(placement), ownSite)) {
             return ownSite;
         }
-        return voters.findNearestSite(isAssigned ? placement.getHomeSite() : ownSite, candidates);
+        int holderSite = terms.getHolderSite(replica.getShard(), homeSite);
+        return isAssigned && SiteSets.contains(candidates, holderSite)
+                ? holderSite
+                : voters.findNearestSite(homeSite, candidates);
     }
 
     /** Returns those of {@code sites} whose storage is stalled, and only those that still vote if there are any. */
@@ -181,9 +186,5 @@ public final class LeaderChoice {
     private static Placement getLeadingPlacement(Replica replica) {
         Placement committed = replica.getPlacement();
         return Placements.isAssigned(committed) ? committed : replica.getLatestPlacement();
-    }
-
-    private static int preferSites(int candidates, int preferredSites) {
-        return (candidates & preferredSites) == 0 ? candidates : candidates & preferredSites;
     }
 }

@@ -6,6 +6,7 @@ import io.kopra.api.proto.SetPlacement;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
+import io.kopra.core.coordinator.Successors;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
@@ -26,11 +27,13 @@ public final class PlacementPolicy {
     private final NodeRuntime runtime;
     private final Topology topology;
     private final LeaseHolder leases;
+    private final Successors successors;
 
-    public PlacementPolicy(NodeRuntime runtime, Topology topology, LeaseHolder leases) {
+    public PlacementPolicy(NodeRuntime runtime, Topology topology, LeaseHolder leases, Successors successors) {
         this.runtime = runtime;
         this.topology = topology;
         this.leases = leases;
+        this.successors = successors;
     }
 
     /** Counts a read from another site. Returns true when the site has read so often that it should be a reader. */
@@ -128,17 +131,9 @@ public final class PlacementPolicy {
                 .build();
     }
 
-    /** Returns the home and its nearest sites, preferring live ones, so that a new group's entries become stable. */
+    /** Prefers live sites, so that a new group's entries become stable. */
     private int chooseFullSites(VoterSet voters, int homeSite) {
-        int storageSites = topology.getStorageSites();
-        int fullSites = SiteSets.of(homeSite);
-        while (SiteSets.countSites(fullSites) < voters.getMajority()) {
-            int candidates = storageSites & ~fullSites;
-            int liveCandidates = candidates & voters.getLiveSites();
-            fullSites |=
-                    SiteSets.of(voters.findNearestSite(homeSite, liveCandidates == 0 ? candidates : liveCandidates));
-        }
-        return fullSites;
+        return successors.chooseFullSites(voters, homeSite, voters.getLiveSites());
     }
 
     /** Promotes witnesses while too few full sites are up, and demotes them when all are back and caught up. */
@@ -188,15 +183,13 @@ public final class PlacementPolicy {
                                 || appliedPositions[site] >= Math.max(1, replica.getStablePosition()));
     }
 
-    /** Returns the full site nearest to the home, unless it has failed. The choice is kept, so that ties do not change it. */
+    /** Returns the full sites other than the home, so that load can choose among them with no change to the group. */
     private static int chooseSuccessorSites(Replica replica, VoterSet voters, Placement placement) {
-        int successorSites = placement.getSuccessorSites();
-        if (successorSites != 0) {
-            return keepsFailedSites(replica, placement) ? successorSites : successorSites & voters.getLiveSites();
-        }
-        int site = voters.findMeasuredNearestSite(
-                placement.getHomeSite(), SiteSets.remove(placement.getFullSites(), placement.getHomeSite()));
-        return site < 0 ? 0 : SiteSets.of(site) & voters.getLiveSites();
+        int otherSites = SiteSets.remove(placement.getFullSites(), placement.getHomeSite());
+        int keptSites = keepsFailedSites(replica, placement) ? placement.getSuccessorSites() : 0;
+        return keptSites == otherSites
+                ? keptSites
+                : otherSites & (keptSites | (voters.getLiveSites() & ~voters.getStandbyPeerSites(replica.getShard())));
     }
 
     /** Returns whether a full site that has failed lacks so few entries that listing each of them costs little. */

@@ -197,7 +197,11 @@ public final class Replicator {
         batchLeader.sendProposal(
                 replica,
                 new BatchLeader.Recipients(
-                        voters, sites, placement.getFullSites(), voters.getStandbyPeerSites(replica.getShard())),
+                        voters,
+                        sites,
+                        placement.getFullSites(),
+                        voters.getStandbyPeerSites(replica.getShard()),
+                        findOmittedSites(replica)),
                 accept);
         return true;
     }
@@ -272,8 +276,14 @@ public final class Replicator {
     /** Returns the standby sites that get no message about the group before a retry, because no commit waits for them. */
     private int findOmittedSites(Replica replica) {
         Placement placement = replica.getPlacement();
-        return localVoter.getVoters(replica).getStandbyPeerSites(replica.getShard())
-                & ~(placement.getReaderSites() | placement.getSuccessorSites());
+        VoterSet voters = localVoter.getVoters(replica);
+        int sites = voters.getStandbyPeerSites(replica.getShard()) & ~placement.getReaderSites();
+        return sites == 0
+                ? 0
+                : sites
+                        & ~grantor.findSubstituteSites(
+                                voters,
+                                new RecipientSites(placement.getReaderSites(), placement.getSuccessorSites(), 0));
     }
 
     /** Sends the retained entries and then the tail, which saves the round trip in which {@code site} would ask. */

@@ -61,6 +61,15 @@ public final class ShardTerms {
         return Ballots.getTermSite(originSite, getTerm(shard, originSite));
     }
 
+    public boolean haveSameHolders(int shard, int otherShard) {
+        for (int originSite = 0; originSite < topology.getSiteCount(); originSite++) {
+            if (getHolderSite(shard, originSite) != getHolderSite(otherShard, originSite)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Returns whether this voter refuses {@code ballot} in every group of {@code shard}. */
     public boolean isFenced(int shard, Ballot ballot) {
         int originSite = Ballots.getOriginSite(ballot);

@@ -85,7 +85,7 @@ public final class Forwarder {
         int liveSites = sites & voters.getLiveSites();
         int otherSites = liveSites == 0 ? sites & voters.getReadableSites() : liveSites;
         int caughtUpSites = otherSites & ~voters.getStandbySites(call.getShard());
-        int site = voters.findNearestSite(topology.getSite(), caughtUpSites == 0 ? otherSites : caughtUpSites);
+        int site = voters.findFastestSite(caughtUpSites == 0 ? otherSites : caughtUpSites);
         if (site < 0) {
             call.sendError(ErrorCode.UNAVAILABLE, "No full replica of the group is reachable");
         } else {
@@ -292,6 +292,11 @@ public final class Forwarder {
     }
 
     private static Response markOverloadAsRemote(Response response) {
+        if (response.getError().getOverloadScope() == OverloadScope.OVERLOAD_SCOPE_WATCH_LIMIT) {
+            // This node has room for the watches of other groups, and the client then asks the other full sites itself.
+            return PendingCall.createErrorResponse(
+                    ErrorCode.UNAVAILABLE, response.getError().getMessage());
+        }
         if (response.getError().getOverloadScope() != OverloadScope.OVERLOAD_SCOPE_NODE) {
             return response;
         }

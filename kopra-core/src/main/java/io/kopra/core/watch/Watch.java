@@ -6,6 +6,7 @@ import io.kopra.api.Limits;
 import io.kopra.api.proto.Change;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.KeyRange;
+import io.kopra.api.proto.OverloadScope;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.HistoryChain;
@@ -146,6 +147,14 @@ final class Watch {
         if (response == null) {
             response = Response.newBuilder().setError(KopraException.createError(code, message));
         }
+    }
+
+    void reportWatchLimit(int maxWatchCount) {
+        response = Response.newBuilder()
+                .setError(KopraException.createError(
+                                ErrorCode.OVERLOADED, "The node has reached its limit of " + maxWatchCount + " watches")
+                        .toBuilder()
+                        .setOverloadScope(OverloadScope.OVERLOAD_SCOPE_WATCH_LIMIT));
     }
 
     void sendResponse() {

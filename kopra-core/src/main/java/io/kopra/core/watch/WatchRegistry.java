@@ -70,7 +70,7 @@ public final class WatchRegistry {
         } else if (logEnd.position() > watch.getPosition()) {
             readHistory(watch, logEnd);
         } else if (getWatchCount() >= maxWatchCount && !tryFinishOldestWatch()) {
-            watch.reportError(ErrorCode.OVERLOADED, "The node has reached its limit of " + maxWatchCount + " watches");
+            watch.reportWatchLimit(maxWatchCount);
         }
         if (watch.hasResponse()) {
             watch.sendResponse();

@@ -36,6 +36,7 @@ final class BatchSession implements ResponseSink.Receiver {
     private final ResponseSink sink;
     private long unansweredCount;
     private boolean isProbePending;
+    private Redirect sentRedirect = Redirect.getDefaultInstance();
 
     // These two belong to the event loop.
     private List<Response> iterationResponses = new ArrayList<>();
@@ -157,8 +158,9 @@ final class BatchSession implements ResponseSink.Receiver {
             ResponseBatch.Builder batch = ResponseBatch.newBuilder()
                     .setShardMapVersion(
                             isRunning.getAsBoolean() ? shardMap.get().getVersion() : 0);
-            if (redirect.get().getShardCount() > 0) {
-                batch.setRedirect(redirect.get());
+            if (!redirect.get().equals(sentRedirect)) {
+                sentRedirect = redirect.get();
+                batch.setRedirect(sentRedirect);
             }
             // On the wire, an unknown field with the number of a known one is that field.
             UnknownFieldSet.Field.Builder encodedField = UnknownFieldSet.Field.newBuilder();

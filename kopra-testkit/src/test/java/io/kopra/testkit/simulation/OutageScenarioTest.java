@@ -15,6 +15,7 @@ import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.Request;
+import io.kopra.core.model.Placements;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
@@ -86,7 +87,7 @@ class OutageScenarioTest {
     }
 
     @Test
-    void returningSiteHearsOfMissedWritesFromTheLeaderAloneAndCatchesUpWithoutIt() {
+    void returningSiteHearsOfMissedWritesOnceFromEachVoterAndCatchesUpWithoutTheLeader() {
         script.addRule(LinkRule.emptyLogPages());
         List<String> groupIds = ScriptedCluster.listGroupIds(100);
         script.createGroups(groupIds);
@@ -99,7 +100,7 @@ class OutageScenarioTest {
         long listedCount = script.getCounter(C, "listed_changes");
         heal.run();
         script.runFor(5 * LEASE_NANOS);
-        assertThat(script.getCounter(C, "listed_changes") - listedCount).isLessThan(groupIds.size() / 10);
+        assertThat(script.getCounter(C, "listed_changes") - listedCount).isEqualTo(groupIds.size());
         assertThat(script.getCounter(B, "learned_entries")).isGreaterThanOrEqualTo(groupIds.size());
     }
 
@@ -177,20 +178,23 @@ class OutageScenarioTest {
     }
 
     @Test
-    void backlogListsAGroupOnceInEachOutage() {
+    void backlogListsAGroupOnceInEachOutageAfterTheSiteHasLostItsRole() {
         script.addRule(LinkRule.emptyLogPages());
         for (int outage = 1; outage <= 2; outage++) {
+            script.commitWrite(A);
+            script.runFor(LEASE_NANOS);
             Runnable heal = script.isolateSites(B);
             script.runFor(2 * LEASE_NANOS);
-            for (int count = 0; count < 5; count++) {
+            for (int count = 0; count < 10; count++) {
                 script.commitWrite(A);
                 script.runFor(LEASE_NANOS);
             }
             long listedCount = script.getCounter(A, "listed_changes");
             heal.run();
             script.runFor(2 * LEASE_NANOS);
-            assertThat(script.getCounter(A, "listed_changes") - listedCount).isEqualTo(1);
-            assertThat(script.getCounter(B, "learned_entries")).isEqualTo(5L * outage);
+            assertThat(script.getCounter(A, "listed_changes") - listedCount)
+                    .isEqualTo(Placements.MAX_LISTED_ENTRIES + 1);
+            assertThat(script.getCounter(B, "learned_entries")).isEqualTo(10L * outage);
         }
     }
 

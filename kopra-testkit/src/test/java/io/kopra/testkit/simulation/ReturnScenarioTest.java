@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Redirect;
+import io.kopra.api.proto.Succession;
 import io.kopra.core.proto.CatchUpMessage;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeMessage;
@@ -118,8 +119,13 @@ class ReturnScenarioTest {
         script.getMachine(A).runOnNode(node -> redirects.add(node.getRedirect()));
         script.runUntil(() -> !redirects.isEmpty());
         assertThat(redirects)
-                .containsExactly(
-                        Redirect.newBuilder().setShardCount(1).setSite("c").build());
+                .containsExactly(Redirect.newBuilder()
+                        .addSuccessions(Succession.newBuilder()
+                                .setHomeSite("a")
+                                .setServingSite("c")
+                                .setFirstShard(3)
+                                .setEndShard(4))
+                        .build());
         assertThat(script.readCount(listGroups(true).getFirst(), A)).isEqualTo(3);
         script.auditCluster();
     }

@@ -7,11 +7,13 @@ import com.google.common.collect.Table;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.SetPlacement;
+import io.kopra.api.proto.Succession;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.NodeSettings.Capacity;
 import io.kopra.core.model.NodeSettings.ReadPolicy;
@@ -36,6 +38,7 @@ import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.Ledger;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -158,6 +161,41 @@ final class ScriptedCluster {
 
     static ScriptedCluster startWithGroup(Timing timing, long maxBufferedBytes) {
         return startWithGroup(timing, maxBufferedBytes, DEFAULT_SHARD_COUNT);
+    }
+
+    /** Returns a running cluster with the default round trips of the benchmarks, and no group. */
+    static ScriptedCluster startWithDefaultRoundTrips(List<Integer> nodeCounts, int shardCount) {
+        ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, nodeCounts, DEFAULT_BUFFERED_BYTES, shardCount);
+        int[][] roundTripMillis = {{}, {30}, {40, 35}, {70, 60, 45}, {90, 80, 65, 30}};
+        for (int site = A; site <= E; site++) {
+            for (int other = A; other < site; other++) {
+                script.cluster
+                        .getNetwork()
+                        .setRoundTrip(site, other, TimeUnit.MILLISECONDS.toNanos(roundTripMillis[site][other]));
+            }
+        }
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        return script;
+    }
+
+    /** Returns the site that serves the groups of {@code homeSite} in each shard, as {@code machine} tells its clients. */
+    int[] listServingSites(Machine machine, int homeSite) {
+        List<Redirect> redirects = new ArrayList<>();
+        machine.runOnNode(node -> redirects.add(node.getRedirect()));
+        runUntil(() -> !redirects.isEmpty());
+        int[] servingSites = new int[cluster.getMembership().getLatestMap().getShardsCount()];
+        Arrays.fill(servingSites, homeSite);
+        for (Succession succession : redirects.getFirst().getSuccessionsList()) {
+            if (succession.getHomeSite().equals(ClusterSettings.Topology.formatSiteName(homeSite))) {
+                Arrays.fill(
+                        servingSites,
+                        succession.getFirstShard(),
+                        succession.getEndShard(),
+                        succession.getServingSite().charAt(0) - 'a');
+            }
+        }
+        return servingSites;
     }
 
     static ScriptedCluster startWithShards(int shardCount) {

@@ -77,7 +77,7 @@ class SheddingScenarioTest {
     @Test
     void nodeThatIsSlowOnlyUnderItsLoadWaitsLongerEachTime() {
         for (int step = 0; step < 900; step++) {
-            if (countShedShards(A) == 0) {
+            if (countShedShards(A) < SHARD_COUNT) {
                 delayRequests(A);
             }
             script.submit(SUCCESSOR, script.createRead(GROUP_ID));
@@ -100,7 +100,7 @@ class SheddingScenarioTest {
     @Test
     void nodeThatIsSlowJustAfterItsLoadRoseShedsNothing() {
         for (int step = 0; step < 50; step++) {
-            delayRequests(SUCCESSOR);
+            script.getMachine(SUCCESSOR).runOnNode(node -> node.recordRequestDelay(SECOND_NANOS / 20));
             readFor(SECOND_NANOS / 10);
         }
 
@@ -170,14 +170,15 @@ class SheddingScenarioTest {
     }
 
     @Test
-    void slowSuccessorPassesItsLoadNeitherOnNorBackToTheSlowNode() {
+    void slowSuccessorPassesItsLoadOnAndNotBackToTheSlowNode() {
         Runnable restoreSpeed = script.getHardware(A).slowSync.addDelay(SLOW_SYNC_NANOS);
         writeFor(6);
         Runnable restoreSuccessor = script.getHardware(SUCCESSOR).slowSync.addDelay(SLOW_SYNC_NANOS);
         writeFor(8);
 
         assertThat(countShedShards(A)).isEqualTo(SHARD_COUNT);
-        assertThat(listSheddingCounts()).containsExactly(1L, 0L, 0L, 0L, 0L);
+        assertThat(listSheddingCounts()).containsExactly(1L, 0L, 1L, 0L, 0L);
+        assertThat(script.listServingSites(script.getMachine(A), A)).containsOnly(D);
         restoreSuccessor.run();
         restoreSpeed.run();
     }

@@ -17,7 +17,10 @@ class SlowVoterScenarioTest {
     void writesWaitForASlowVoterOnlyUntilItsFirstLateVote() {
         writeEachGroup();
         Runnable restoreSpeed = script.getHardware(C).slowSync.addDelay(LEASE_NANOS / 20);
-        writeEachGroup();
+        // Only the longest of these syncs make a vote late.
+        for (int round = 0; round < 5 && script.getCounter(A, "hedges") == 0; round++) {
+            writeEachGroup();
+        }
         long hedgeCount = script.getCounter(A, "hedges");
 
         for (int round = 0; round < 5; round++) {

@@ -301,7 +301,7 @@ class TakeoverScenarioTest {
 
         script.commitWrite(A);
         assertThat(script.testbed.checker().getChosenPlacement(GROUP_ID).getSuccessorSites())
-                .isEqualTo(1 << C);
+                .isEqualTo(1 << B | 1 << C);
     }
 
     /** A node reads locally only for a client whose clock it has known since before its lease request. */

@@ -35,6 +35,7 @@ public final class SimulatedClock implements Clock {
     private long anchorMonotonicNanos = 1;
     private double rate = 1;
     private long wallOffsetMillis;
+    private long cpuNanos;
 
     SimulatedClock(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -56,7 +57,7 @@ public final class SimulatedClock implements Clock {
         return new ThreadClock() {
             @Override
             public long getCpuNanos() {
-                return 0;
+                return cpuNanos;
             }
 
             @Override
@@ -64,6 +65,11 @@ public final class SimulatedClock implements Clock {
                 return false;
             }
         };
+    }
+
+    /** Simulated work takes no CPU time, unless a test adds some. */
+    public void addCpuTime(long nanos) {
+        cpuNanos += nanos;
     }
 
     /** Sets the monotonic nanoseconds that pass in one true nanosecond. */

@@ -66,6 +66,11 @@ public final class SimulatedNetwork {
         this.bytesPerSecond = bytesPerSecond;
     }
 
+    public void setRoundTrip(int site, int otherSite, long roundTripNanos) {
+        oneWayNanos[site][otherSite] = roundTripNanos / 2;
+        oneWayNanos[otherSite][site] = roundTripNanos / 2;
+    }
+
     /** Returns a one-way delay between two sites, with up to a tenth of jitter. */
     public long drawDelayNanos(int fromSite, int toSite) {
         long delayNanos = oneWayNanos[fromSite][toSite];

@@ -36,6 +36,8 @@ public enum FaultKind {
     LEADER_CHURN(ProcessFaults::churnLeaders),
     INTERRUPTED_TAKEOVER(TakeoverFaults::interruptTakeovers),
     TERMS_BETWEEN_ACCEPTS(TakeoverFaults::batchTermsWithAccepts),
+    OVERLOAD(LoadFaults::overloadMachines),
+    FALSE_LOAD_REPORTS(LoadFaults::falsifyReports),
     SLOW_SYNC(DiskFaults::slowSyncs),
     HUNG_SYNC(DiskFaults::hangSyncs),
     FAILED_SYNC(DiskFaults::failSync),

@@ -97,3 +97,17 @@ aca8886 gave 3,114 and 3,867 commits per core-second, where bc3dca0, on RocksDB 
 
 Its figure also fell during the run, from 4,799 in the first step, as the mailboxes grew. On four-core machines, site c wrote 3.4 times the payload under this load, and its checkpoints took 1.1 cores. I infer that
 folding incompressible 1 KB rows is the limit. The run was not profiled or repeated; [overload.md](overload.md#the-store-stalls-first) has a profile of such checkpoints.
+
+## PostgreSQL
+
+PostgreSQL 18.6 has its primary at site B. A read and a commit are one prepared statement each, so each costs one round trip, and the
+counter tables have free space for updates within a page. The driver adds up the CPU of each server's processes.
+
+| First run, on a busy machine: 300 clients, 512 MB of buffers | Result |
+|---|---|
+| Commits per core-second in three steps of 3 to 5 s | 1,178; 1,236; 1,511, at about 3,100 a second. The counts verified |
+| Read, then commit, at 100 a second | 38 ms at B to 199 ms at E |
+| One mailbox, 500 offered a second, `lock_timeout = 1s` | 3.8 commits a second, with latencies of up to 140 s |
+
+In the last case the waiters for one row probably filled every connection, so `lock_timeout` is now 50 ms. That value has not been run yet.
+Neither has a sweep of `COMMIT_DELAY_MICROS`, or a run beside Kopra on an idle machine.

@@ -25,6 +25,7 @@ final class KopraSetup {
             String address = host + ":" + port;
             NodeConfig.newBuilder(siteName + 1, address, directory.resolve("data" + site))
                     .setListenAddress(address)
+                    .setTrustsLocalClocks(true)
                     .setTls(authority.issueNodeCertificate(siteName + 1, List.of(host), VALIDITY))
                     .build()
                     .writeFile(directory.resolve("node" + site + ".yaml"));

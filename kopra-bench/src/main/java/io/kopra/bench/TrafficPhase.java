@@ -157,7 +157,7 @@ final class TrafficPhase {
                 interval.sites(),
                 darkSiteNames,
                 snapshot.countLaggingGroups(),
-                snapshot.serverCores());
+                snapshot.serverCores(), options.getRateFactor(second * SECOND_NANOS) > 1, interval.slowFailureCount(), snapshot.findOldestMessageAgeSeconds());
         timeline.add(entry);
         if (outage != null) {
             outage.getObserver().observeSecond(interval.total(), snapshot);

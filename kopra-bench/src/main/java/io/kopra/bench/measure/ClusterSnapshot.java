@@ -28,6 +28,10 @@ public record ClusterSnapshot(long pollNanos, List<NodeStatus> statuses, double 
         return statuses.stream().mapToLong(NodeStatus::getLaggingGroupCount).sum();
     }
 
+    public double findOldestMessageAgeSeconds() {
+        return statuses.stream().mapToLong(NodeStatus::getOldestMessageAgeMillis).max().orElse(0) / 1e3;
+    }
+
     List<NodeStatus> getSiteStatuses(String siteName) {
         return statuses.stream()
                 .filter(status -> status.getSiteName().equals(siteName))

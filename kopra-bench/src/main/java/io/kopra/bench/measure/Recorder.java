@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 @SuppressWarnings("EnumOrdinal") // Ordinals only index arrays in memory.
 public final class Recorder {
     private static final int STRIPE_COUNT = 16;
+    private static final long MAX_PROMPT_FAILURE_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final List<String> siteNames;
     private final long timeoutMicros;
@@ -25,6 +26,7 @@ public final class Recorder {
     private final Stripe[] stripes = new Stripe[STRIPE_COUNT];
     private final LongAdder startedCount = new LongAdder();
     private final LongAdder finishedCount = new LongAdder();
+    private final LongAdder slowFailureCount = new LongAdder();
     private volatile long measuredStartNanos;
     private volatile Filter filter = (_, _, _) -> true;
 
@@ -39,13 +41,14 @@ public final class Recorder {
      * @param writes the transactions of class {@link BudgetClass#WRITE}
      * @param transactionCount the successful transactions, without their deliveries and notifications
      * @param commitCount those of them that wrote
+     * @param slowFailureCount the failures that took over a second
      */
     public record Interval(
             LatencyCounter total,
             LatencySummary writes,
             Map<String, LatencySummary> sites,
             long transactionCount,
-            long commitCount) {}
+            long commitCount, long slowFailureCount) {}
 
     /** The transactions that arrived during the measured time. */
     public record Totals(
@@ -99,6 +102,9 @@ public final class Recorder {
     private void recordOutcome(Arrival arrival, Outcome outcome, long latencyMicros, String errorCode) {
         if (filter.acceptTransaction(arrival, outcome, latencyMicros)) {
             boolean isWithinBudget = outcome != Outcome.FAILED && latencyMicros <= arrival.budgetMicros();
+            if (outcome == Outcome.FAILED && System.nanoTime() - arrival.arrivalNanos() > MAX_PROMPT_FAILURE_NANOS) {
+                slowFailureCount.increment();
+            }
             Stripe stripe = stripes[(int) (Thread.currentThread().threadId() % STRIPE_COUNT)];
             synchronized (stripe) {
                 stripe.intervalSites[arrival.clientSite()].recordTransaction(outcome, latencyMicros, isWithinBudget);
@@ -144,7 +150,7 @@ public final class Recorder {
             }
         }
         Map<String, LatencySummary> summaries = summarizeCounters(siteNames, sites);
-        return new Interval(sumCounters(sites), createSummary(writes), summaries, transactionCount, commitCount);
+        return new Interval(sumCounters(sites), createSummary(writes), summaries, transactionCount, commitCount, slowFailureCount.sumThenReset());
     }
 
     public Totals drainTotals() {

@@ -95,6 +95,12 @@ public record BenchResult(
         return outage == null ? Map.of() : PeriodSummary.summarizeOutage(outage, timeline);
     }
 
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public @Nullable SurgeSummary getSurge() {
+        return SurgeSummary.summarizeTimeline(timeline);
+    }
+
     @JsonProperty
     public long getFailedCount() {
         return total.failedCount();

@@ -38,13 +38,13 @@ public record PeriodSummary(
         return second == null ? Integer.MAX_VALUE : Math.round(second);
     }
 
-    private static List<TimelineSecond> selectSeconds(List<TimelineSecond> timeline, long startSecond, long endSecond) {
+    static List<TimelineSecond> selectSeconds(List<TimelineSecond> timeline, long startSecond, long endSecond) {
         return timeline.stream()
                 .filter(second -> second.second() >= startSecond && second.second() < endSecond)
                 .toList();
     }
 
-    private static PeriodSummary summarizeSeconds(List<TimelineSecond> seconds) {
+    static PeriodSummary summarizeSeconds(List<TimelineSecond> seconds) {
         return new PeriodSummary(
                 seconds.size(),
                 computeWithinBudgetFraction(seconds, TimelineSecond::total),

@@ -85,7 +85,7 @@ public final class ResultMerger {
                 mergeTables(parts, TimelineSecond::sites),
                 first.darkSites(),
                 first.laggingGroupCount(),
-                first.serverCores());
+                first.serverCores(), first.inSurge(), sumLongs(parts, TimelineSecond::slowFailureCount), first.oldestMessageAgeSeconds());
     }
 
     private static Verification mergeVerifications(List<Verification> parts) {

@@ -40,6 +40,9 @@ public final class ResultText {
         if (second.laggingGroupCount() > 0) {
             line.appendText("  %d lagging", second.laggingGroupCount());
         }
+        if (second.oldestMessageAgeSeconds() >= 2) {
+            line.appendText("  oldest message %.0f s", second.oldestMessageAgeSeconds());
+        }
         return line.text.toString().stripTrailing();
     }
 
@@ -117,6 +120,14 @@ public final class ResultText {
             appendText(
                     "Interference by %s: %,.1f a second, %,d failed%n",
                     interference.kind(), interference.completedPerSecond(), interference.failedCount());
+        }
+        SurgeSummary surge = result.getSurge();
+        if (surge != null) {
+            appendText("Surge: %,.0f transactions/s, %,.0f commits/s, %,d failed, %.1f%% of them within 1 s%n",
+                    surge.goodputPerSecond(), surge.commitsPerSecond(), surge.failedCount(), 100 * surge.promptFailureFraction());
+            Integer recoverySeconds = surge.recoverySeconds();
+            appendText("Recovery: %s. Oldest queued message: %.1f s%n",
+                    formatSeconds(recoverySeconds == null ? null : recoverySeconds.doubleValue()), surge.maxMessageAgeSeconds());
         }
         OutageReport outage = result.outage();
         if (outage != null) {

@@ -11,6 +11,7 @@ import java.util.Map;
  * @param sites by the client's site
  * @param darkSites the sites that are dead or cut off
  * @param laggingGroupCount the sum over the nodes that answered
+ * @param slowFailureCount the failures that took over a second from their arrival
  */
 public record TimelineSecond(
         int second,
@@ -19,4 +20,4 @@ public record TimelineSecond(
         Map<String, LatencySummary> sites,
         List<String> darkSites,
         long laggingGroupCount,
-        double serverCores) {}
+        double serverCores, boolean inSurge, long slowFailureCount, double oldestMessageAgeSeconds) {}

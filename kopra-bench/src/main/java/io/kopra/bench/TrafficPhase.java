@@ -157,7 +157,10 @@ final class TrafficPhase {
                 interval.sites(),
                 darkSiteNames,
                 snapshot.countLaggingGroups(),
-                snapshot.serverCores(), options.getRateFactor(second * SECOND_NANOS) > 1, interval.slowFailureCount(), snapshot.findOldestMessageAgeSeconds());
+                snapshot.serverCores(),
+                options.getRateFactor(second * SECOND_NANOS) > 1,
+                interval.slowFailureCount(),
+                snapshot.findOldestMessageAgeSeconds());
         timeline.add(entry);
         if (outage != null) {
             outage.getObserver().observeSecond(interval.total(), snapshot);

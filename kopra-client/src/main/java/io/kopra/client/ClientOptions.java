@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param maxInFlightBytes the same limit for the sum of their encoded sizes
  */
 public record ClientOptions(Duration batchInterval, int maxInFlightRequests, long maxInFlightBytes) {
-    public static final ClientOptions DEFAULT = new ClientOptions(Duration.ofMillis(1), 65_536, 256 << 20);
+    public static final ClientOptions DEFAULT = new ClientOptions(Duration.ofMillis(1), 262_144, 256 << 20);
 
     public ClientOptions {
         if (batchInterval.isNegative() || maxInFlightRequests <= 0 || maxInFlightBytes <= 0) {

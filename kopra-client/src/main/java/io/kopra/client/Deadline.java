@@ -10,8 +10,6 @@ record Deadline(long startNanos, long timeoutNanos) {
 
     private static final long MIN_COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final long MIN_OVERLOAD_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     static Deadline startTimeout(Duration timeout) {
         if (timeout.isNegative() || timeout.isZero()) {
             throw new IllegalArgumentException("timeout must be positive: " + timeout);
@@ -25,15 +23,6 @@ record Deadline(long startNanos, long timeoutNanos) {
 
     boolean isExpired(long nowNanos) {
         return getRemainingNanos(nowNanos) <= 0;
-    }
-
-    /**
-     * A call outlasts an overload of half of its timeout, such as a restarted node's warm-up. In a longer one it waits
-     * for a tenth of its timeout, and at least for a second.
-     */
-    boolean isOverloadWaitExpired(long nowNanos, long overloadStartNanos) {
-        return nowNanos - overloadStartNanos >= timeoutNanos / 2
-                && nowNanos - startNanos >= Math.max(timeoutNanos / 10, MIN_OVERLOAD_WAIT_NANOS);
     }
 
     /** A later commit has a node timeout beyond this deadline, so the leader could grant a turn that nobody uses. */

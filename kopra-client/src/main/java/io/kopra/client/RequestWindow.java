@@ -9,18 +9,20 @@ import java.util.function.Consumer;
 
 /**
  * Limits the outstanding requests of one kind at a node that has reported overload, so that the node spends its time on
- * answers instead of refusals. Requests beyond the limit wait here, and are refused if the overload persists
- * (journal/overload.md). Without recent refusals there is no limit. Used only on the event loop.
+ * answers instead of refusals. Requests beyond the limit wait here, unless the {@link Backlog} refuses them
+ * (journal/admission.md). Without recent refusals there is no limit. Used only on the event loop.
  */
 final class RequestWindow {
     static final int MIN_LIMIT = 16;
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** A queue of this size is never shortened, so a caller with no more concurrent calls gets its whole timeout. */
-    private static final int MIN_QUEUE_CAPACITY = 256;
+    /**
+     * A refusal lowers the limit by one, so at equilibrium the node refuses this fraction of the demand. Windows that see the same
+     * share of refusals then serve the same share of their demand, so that cheap reads do not displace commits.
+     */
+    private static final double INCREASE_PER_ARRIVAL = 1.0 / 32;
 
-    /** A refusal lowers the limit by one, so at equilibrium the node refuses one request for every eight answers. */
-    private static final double INCREASE_PER_ANSWER = 0.125;
+    private static final double MAX_DEMAND_RATIO = 5;
 
     /** One burst of refusals, as after a pause or a failover, leaves this fraction of the outstanding requests. */
     private static final double MIN_FRACTION_PER_TICK = 0.75;
@@ -36,17 +38,20 @@ final class RequestWindow {
     private final Deque<Operation> waitingOperations = new ArrayDeque<>();
     private double limit = Double.POSITIVE_INFINITY;
     private int outstandingCount;
+
+    /** The maximum in this tick. The refusals of a batch may follow its answers, when few requests are outstanding. */
+    private int maxOutstandingCount;
+
     private long lastRefusalNanos;
 
-    /** When the queue was last empty. */
-    private long queueStartNanos;
+    /** Replaced whenever the window becomes limited. */
+    private Backlog backlog = new Backlog(0);
 
     /** A refused request keeps its slot until the next tick, which bounds the rate of immediate refusals. */
     private int tickRefusalCount;
 
     private double tickMinLimit;
-    private int tickArrivalCount;
-    private int tickResumeCount;
+    private long tickNanos;
 
     /** A waiting operation goes to {@code onResume} when a slot is free, or to {@code onFinish} when it is refused. */
     RequestWindow(Consumer<Operation> onResume, Consumer<Operation> onFinish) {
@@ -59,19 +64,25 @@ final class RequestWindow {
         return limit != Double.POSITIVE_INFINITY;
     }
 
-    /** Returns whether {@code operation} may be sent now. Otherwise it waits here; a retry waits at the front. */
+    /** Returns whether {@code operation} may be sent now. Otherwise it is refused or waits here, a retry at the front. */
     boolean tryAcquireSlot(Operation operation) {
         if (hasFreeSlot()) {
             outstandingCount++;
+            maxOutstandingCount = Math.max(maxOutstandingCount, outstandingCount);
             return true;
         }
         operation.retryState.handleResponse(HELD_RESPONSE);
         if (operation.hasWaitedForSlot) {
             waitingOperations.addFirst(operation);
-        } else {
-            operation.hasWaitedForSlot = true;
-            tickArrivalCount++;
+            return false;
+        }
+        operation.hasWaitedForSlot = true;
+        backlog.countArrival();
+        if (operation.retryState.hasUndecidedCopy()
+                || backlog.tryAdmitRequest(operation.deadline, waitingOperations.size(), tickNanos)) {
             waitingOperations.addLast(operation);
+        } else {
+            onFinish.accept(operation);
         }
         return false;
     }
@@ -81,23 +92,22 @@ final class RequestWindow {
         if (isRefusal) {
             lowerLimit(nowNanos);
         } else if (step == RetryState.Step.FINISH && isLimited()) {
-            limit += nowNanos - lastRefusalNanos > RECOVERY_NANOS ? 1 : INCREASE_PER_ANSWER;
+            backlog.countAnswer();
+            limit += nowNanos - lastRefusalNanos > RECOVERY_NANOS
+                    ? 1
+                    : INCREASE_PER_ARRIVAL * Math.max(1, Math.min(backlog.computeDemandRatio(), MAX_DEMAND_RATIO));
         }
         outstandingCount--;
         resumeOperations();
     }
 
     void runTick(long nowNanos) {
-        // After a burst the queue drains, and its requests may use their whole timeout.
-        boolean isPersistent = 2 * tickArrivalCount > tickResumeCount;
-        tickArrivalCount = 0;
-        tickResumeCount = 0;
+        tickNanos = nowNanos;
+        maxOutstandingCount = outstandingCount;
         for (int remainingCount = waitingOperations.size(); remainingCount > 0; remainingCount--) {
             Operation operation = waitingOperations.removeFirst();
             if (operation.deadline.isExpired(nowNanos)
-                    || (isPersistent
-                            && waitingOperations.size() >= MIN_QUEUE_CAPACITY
-                            && operation.deadline.isOverloadWaitExpired(nowNanos, queueStartNanos)
+                    || (backlog.isStale(operation.deadline, waitingOperations.size(), nowNanos)
                             && !operation.retryState.hasUndecidedCopy())) {
                 onFinish.accept(operation);
             } else {
@@ -107,11 +117,9 @@ final class RequestWindow {
         // Resuming comes last. Otherwise the oldest retries would take the free slots in every tick, and never end.
         tickRefusalCount = 0;
         resumeOperations();
-        if (waitingOperations.isEmpty()) {
-            queueStartNanos = nowNanos;
-            if (nowNanos - lastRefusalNanos > RECOVERY_NANOS) {
-                removeLimit();
-            }
+        backlog.recordSize(waitingOperations.size(), outstandingCount, lastRefusalNanos, nowNanos);
+        if (waitingOperations.isEmpty() && !backlog.isOverloaded() && nowNanos - lastRefusalNanos > RECOVERY_NANOS) {
+            removeLimit();
         }
     }
 
@@ -123,12 +131,13 @@ final class RequestWindow {
 
     private void lowerLimit(long nowNanos) {
         if (!isLimited()) {
-            queueStartNanos = nowNanos;
+            backlog = new Backlog(nowNanos);
+            maxOutstandingCount = outstandingCount;
         }
         if (tickRefusalCount++ == 0) {
-            tickMinLimit = Math.max(MIN_LIMIT, MIN_FRACTION_PER_TICK * Math.min(limit, outstandingCount));
+            tickMinLimit = Math.max(MIN_LIMIT, MIN_FRACTION_PER_TICK * Math.min(limit, maxOutstandingCount));
         }
-        limit = Math.max(tickMinLimit, Math.min(limit, 2.0 * outstandingCount) - 1);
+        limit = Math.max(tickMinLimit, Math.min(limit, 2.0 * maxOutstandingCount) - 1);
         lastRefusalNanos = nowNanos;
     }
 
@@ -138,7 +147,6 @@ final class RequestWindow {
 
     private void resumeOperations() {
         while (!waitingOperations.isEmpty() && hasFreeSlot()) {
-            tickResumeCount++;
             onResume.accept(waitingOperations.removeFirst());
         }
     }

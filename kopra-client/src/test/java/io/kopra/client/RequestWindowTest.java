@@ -21,6 +21,7 @@ class RequestWindowTest {
     private final RequestWindow window = new RequestWindow(this::sendOperation, this::finishOperation);
     private long nowNanos;
     private long maxLatencyNanos;
+    private long maxRefusalDelayNanos;
     private int answerCount;
     private int refusalCount;
 
@@ -57,6 +58,40 @@ class RequestWindowTest {
         runTicks(5 * TICKS_PER_SECOND, CAPACITY_PER_TICK / 4, CAPACITY_PER_TICK);
 
         assertThat(answerCount).isEqualTo(7 * TICKS_PER_SECOND * CAPACITY_PER_TICK / 4);
+    }
+
+    @Test
+    void refusesAtOnceInALastingSurgeAndIsEmptySoonAfterIt() {
+        runTicks(5 * TICKS_PER_SECOND, 3 * CAPACITY_PER_TICK, CAPACITY_PER_TICK);
+        maxRefusalDelayNanos = 0;
+        runTicks(25 * TICKS_PER_SECOND, 3 * CAPACITY_PER_TICK, CAPACITY_PER_TICK);
+        assertThat(answerCount).isGreaterThan(29 * TICKS_PER_SECOND * CAPACITY_PER_TICK);
+        assertThat(maxRefusalDelayNanos).isZero();
+
+        runTicks(3 * TICKS_PER_SECOND, CAPACITY_PER_TICK / 2, CAPACITY_PER_TICK);
+        assertThat(window.isLimited()).isFalse();
+    }
+
+    @Test
+    void drainsTheBacklogOfAFailoverAtNinetyPercentOfTheCapacity() {
+        int arrivalsPerTick = CAPACITY_PER_TICK * 9 / 10;
+        runTicks(5 * TICKS_PER_SECOND / 2, arrivalsPerTick, 0);
+        runTicks(60 * TICKS_PER_SECOND, arrivalsPerTick, CAPACITY_PER_TICK);
+
+        assertThat(finishedOperations).isEmpty();
+        assertThat(window.isLimited()).isFalse();
+    }
+
+    @Test
+    void refusesNothingOfAClosedLoop() {
+        int concurrency = 2 * TICKS_PER_SECOND * CAPACITY_PER_TICK;
+        for (int tick = 0, startedCount = 0; tick < 20 * TICKS_PER_SECOND; tick++) {
+            int arrivalCount = concurrency + answerCount - startedCount;
+            startedCount += arrivalCount;
+            runTicks(1, arrivalCount, CAPACITY_PER_TICK);
+        }
+
+        assertThat(finishedOperations).isEmpty();
     }
 
     @Test
@@ -126,6 +161,7 @@ class RequestWindowTest {
 
     private void finishOperation(Operation operation) {
         recordLatency(operation);
+        maxRefusalDelayNanos = Math.max(maxRefusalDelayNanos, nowNanos - operation.deadline.startNanos());
         finishedOperations.add(operation);
     }
 

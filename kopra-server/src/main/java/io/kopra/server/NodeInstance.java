@@ -21,6 +21,7 @@ import io.kopra.server.reactor.Priority;
 import io.kopra.server.reactor.Reactor;
 import io.kopra.server.reactor.SystemClock;
 import io.kopra.server.rpc.AdminService;
+import io.kopra.server.rpc.AdmissionQueue;
 import io.kopra.server.rpc.BackupTasks;
 import io.kopra.server.rpc.ConnectionLimits;
 import io.kopra.server.rpc.KopraService;
@@ -69,6 +70,7 @@ final class NodeInstance {
     private final PeerNetwork network;
     private final DiskStorage storage;
     private final Node node;
+    private final AdmissionQueue admission;
     private final RequestQueue requests;
     private final RpcServer rpcServer;
     private long nextStatusNanos;
@@ -108,6 +110,7 @@ final class NodeInstance {
         syncWatermark =
                 MappedSyncWatermark.openWatermark(resources.getDataDirectory().getPath());
         this.reactor = reactor;
+        admission = new AdmissionQueue(reactor, () -> AdmissionQueue.MAX_QUEUED_NANOS);
         NodeTls tls = resources.getTls();
         PeerDialer dialer =
                 new PeerDialer(config.network().address(), tls, config.network().dialAddresses());
@@ -128,8 +131,7 @@ final class NodeInstance {
             if (clockProblem.isPresent()) {
                 throw new IOException(clockProblem.get());
             }
-            requests =
-                    new RequestQueue(reactor, node, resources.getRequestMetrics(), () -> RequestQueue.MAX_QUEUED_NANOS);
+            requests = new RequestQueue(reactor, node, resources.getRequestMetrics(), admission);
             rpcServer = new RpcServer(
                     config.network().listenAddress(),
                     tls == null ? null : tls::getServerContext,
@@ -198,6 +200,7 @@ final class NodeInstance {
                 syncWatermark,
                 network,
                 reactor.getWorkers(),
+                admission,
                 new DataLossHandler() {
                     @Override
                     public void accept(String reason) {

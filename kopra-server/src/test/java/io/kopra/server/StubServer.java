@@ -22,6 +22,7 @@ import io.kopra.server.peer.TrafficCounters;
 import io.kopra.server.reactor.IoThreads;
 import io.kopra.server.reactor.Priority;
 import io.kopra.server.reactor.Reactor;
+import io.kopra.server.rpc.AdmissionQueue;
 import io.kopra.server.rpc.ConnectionLimits;
 import io.kopra.server.rpc.KopraService;
 import io.kopra.server.rpc.RequestQueue;
@@ -103,7 +104,11 @@ public final class StubServer implements AutoCloseable {
         this.address = address;
         ioThreads = new IoThreads(1, hasLiveThread);
         reactor = new Reactor(Duration.ofMillis(1), failures::add);
-        requests = new RequestQueue(reactor, this::handleCall, new RequestMetrics(meterRegistry), () -> maxQueuedNanos);
+        requests = new RequestQueue(
+                reactor,
+                this::handleCall,
+                new RequestMetrics(meterRegistry),
+                new AdmissionQueue(reactor, () -> maxQueuedNanos));
 
         kopraService = new KopraService(
                 reactor,

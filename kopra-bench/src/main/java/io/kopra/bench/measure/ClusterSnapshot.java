@@ -29,7 +29,11 @@ public record ClusterSnapshot(long pollNanos, List<NodeStatus> statuses, double 
     }
 
     public double findOldestMessageAgeSeconds() {
-        return statuses.stream().mapToLong(NodeStatus::getOldestMessageAgeMillis).max().orElse(0) / 1e3;
+        return statuses.stream()
+                        .mapToLong(NodeStatus::getOldestMessageAgeMillis)
+                        .max()
+                        .orElse(0)
+                / 1e3;
     }
 
     List<NodeStatus> getSiteStatuses(String siteName) {

@@ -48,7 +48,8 @@ public final class Recorder {
             LatencySummary writes,
             Map<String, LatencySummary> sites,
             long transactionCount,
-            long commitCount, long slowFailureCount) {}
+            long commitCount,
+            long slowFailureCount) {}
 
     /** The transactions that arrived during the measured time. */
     public record Totals(
@@ -150,7 +151,13 @@ public final class Recorder {
             }
         }
         Map<String, LatencySummary> summaries = summarizeCounters(siteNames, sites);
-        return new Interval(sumCounters(sites), createSummary(writes), summaries, transactionCount, commitCount, slowFailureCount.sumThenReset());
+        return new Interval(
+                sumCounters(sites),
+                createSummary(writes),
+                summaries,
+                transactionCount,
+                commitCount,
+                slowFailureCount.sumThenReset());
     }
 
     public Totals drainTotals() {

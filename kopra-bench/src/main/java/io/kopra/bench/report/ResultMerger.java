@@ -85,7 +85,10 @@ public final class ResultMerger {
                 mergeTables(parts, TimelineSecond::sites),
                 first.darkSites(),
                 first.laggingGroupCount(),
-                first.serverCores(), first.inSurge(), sumLongs(parts, TimelineSecond::slowFailureCount), first.oldestMessageAgeSeconds());
+                first.serverCores(),
+                first.inSurge(),
+                sumLongs(parts, TimelineSecond::slowFailureCount),
+                first.oldestMessageAgeSeconds());
     }
 
     private static Verification mergeVerifications(List<Verification> parts) {

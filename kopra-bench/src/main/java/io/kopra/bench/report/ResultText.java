@@ -123,11 +123,17 @@ public final class ResultText {
         }
         SurgeSummary surge = result.getSurge();
         if (surge != null) {
-            appendText("Surge: %,.0f transactions/s, %,.0f commits/s, %,d failed, %.1f%% of them within 1 s%n",
-                    surge.goodputPerSecond(), surge.commitsPerSecond(), surge.failedCount(), 100 * surge.promptFailureFraction());
+            appendText(
+                    "Surge: %,.0f transactions/s, %,.0f commits/s, %,d failed, %.1f%% of them within 1 s%n",
+                    surge.goodputPerSecond(),
+                    surge.commitsPerSecond(),
+                    surge.failedCount(),
+                    100 * surge.promptFailureFraction());
             Integer recoverySeconds = surge.recoverySeconds();
-            appendText("Recovery: %s. Oldest queued message: %.1f s%n",
-                    formatSeconds(recoverySeconds == null ? null : recoverySeconds.doubleValue()), surge.maxMessageAgeSeconds());
+            appendText(
+                    "Recovery: %s. Oldest queued message: %.1f s%n",
+                    formatSeconds(recoverySeconds == null ? null : recoverySeconds.doubleValue()),
+                    surge.maxMessageAgeSeconds());
         }
         OutageReport outage = result.outage();
         if (outage != null) {

@@ -25,23 +25,35 @@ public record SurgeSummary(
 
     /** Returns null if {@code timeline} has no surge. */
     static @Nullable SurgeSummary summarizeTimeline(List<TimelineSecond> timeline) {
-        List<TimelineSecond> surge = timeline.stream().filter(TimelineSecond::inSurge).toList();
+        List<TimelineSecond> surge =
+                timeline.stream().filter(TimelineSecond::inSurge).toList();
         if (surge.isEmpty()) {
             return null;
         }
         int startSecond = surge.getFirst().second();
         List<TimelineSecond> fromStart = PeriodSummary.selectSeconds(timeline, startSecond, Integer.MAX_VALUE);
         long failedCount = PeriodSummary.summarizeSeconds(fromStart).failedCount();
-        long slowFailureCount = fromStart.stream().mapToLong(TimelineSecond::slowFailureCount).sum();
+        long slowFailureCount =
+                fromStart.stream().mapToLong(TimelineSecond::slowFailureCount).sum();
         return new SurgeSummary(
-                surge.stream().mapToLong(second -> second.total().count() - second.total().failedCount()).average().orElseThrow(),
-                surge.stream().mapToLong(second -> second.total().commitCount()).average().orElseThrow(),
+                surge.stream()
+                        .mapToLong(second ->
+                                second.total().count() - second.total().failedCount())
+                        .average()
+                        .orElseThrow(),
+                surge.stream()
+                        .mapToLong(second -> second.total().commitCount())
+                        .average()
+                        .orElseThrow(),
                 failedCount,
                 1 - (double) slowFailureCount / Math.max(1, failedCount),
                 findRecoverySeconds(
                         PeriodSummary.summarizeSeconds(PeriodSummary.selectSeconds(timeline, 0, startSecond)),
                         fromStart.subList(surge.size(), fromStart.size())),
-                fromStart.stream().mapToDouble(TimelineSecond::oldestMessageAgeSeconds).max().orElseThrow());
+                fromStart.stream()
+                        .mapToDouble(TimelineSecond::oldestMessageAgeSeconds)
+                        .max()
+                        .orElseThrow());
     }
 
     private static @Nullable Integer findRecoverySeconds(PeriodSummary beforeSurge, List<TimelineSecond> afterSurge) {

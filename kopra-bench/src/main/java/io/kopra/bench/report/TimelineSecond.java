@@ -20,4 +20,7 @@ public record TimelineSecond(
         Map<String, LatencySummary> sites,
         List<String> darkSites,
         long laggingGroupCount,
-        double serverCores, boolean inSurge, long slowFailureCount, double oldestMessageAgeSeconds) {}
+        double serverCores,
+        boolean inSurge,
+        long slowFailureCount,
+        double oldestMessageAgeSeconds) {}

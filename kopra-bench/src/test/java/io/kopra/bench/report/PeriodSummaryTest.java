@@ -51,7 +51,16 @@ class PeriodSummaryTest {
 
     private static TimelineSecond createSecond(int second, int failedCount) {
         return new TimelineSecond(
-                second, createSummary(10, failedCount), createSummary(5, failedCount), Map.of(), List.of(), 0, 0, false, 0, 0);
+                second,
+                createSummary(10, failedCount),
+                createSummary(5, failedCount),
+                Map.of(),
+                List.of(),
+                0,
+                0,
+                false,
+                0,
+                0);
     }
 
     private static LatencySummary createSummary(int count, int failedCount) {

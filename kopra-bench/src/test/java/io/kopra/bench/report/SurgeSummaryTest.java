@@ -1,18 +1,21 @@
 package io.kopra.bench.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class SurgeSummaryTest {
     @Test
     void reportsGoodputAndTheRecoveryAfterTheLastFailure() {
-        List<TimelineSecond> timeline = IntStream.range(0, 14).mapToObj(SurgeSummaryTest::createSecond).toList();
+        List<TimelineSecond> timeline =
+                IntStream.range(0, 14).mapToObj(SurgeSummaryTest::createSecond).toList();
 
         assertThat(SurgeSummary.summarizeTimeline(timeline)).isEqualTo(new SurgeSummary(60, 20, 120, 0.75, 5, 13));
-        assertThat(SurgeSummary.summarizeTimeline(timeline.subList(0, 10))).isEqualTo(new SurgeSummary(60, 20, 120, 0.75, null, 9));
+        assertThat(SurgeSummary.summarizeTimeline(timeline.subList(0, 10)))
+                .isEqualTo(new SurgeSummary(60, 20, 120, 0.75, null, 9));
         assertThat(SurgeSummary.summarizeTimeline(timeline.subList(0, 2))).isNull();
     }
 

@@ -139,7 +139,7 @@ public final class BackgroundRepair {
         });
         pacer.recordTimeouts(inFlightCount - repairs.getGroupCount());
 
-        stream.expireQueries();
+        stream.runTick();
         if (estimateUnreadChanges() == 0) {
             unreadOverdueNanos = runtime.getNowNanos() + runtime.intervals().getRetryNanos();
             earlierStreamedCount = runtime.events().getCount(EventCounts.Event.STREAMED_GROUPS);
@@ -184,9 +184,7 @@ public final class BackgroundRepair {
         pacer.getRate().recordStep(startNanos, runtime.getNowNanos(), !pacer.hasBackgroundCredit());
         isBusy |= !pacer.hasBackgroundCredit();
         if (isBusy) {
-            double pressure = liveLatency.pollPressure();
-            boolean ignoresPressure = pacer.getRate().isBelowStandbyRate() && stream.isOnStandbyWithoutOverload();
-            pacer.getRate().recordPressure(ignoresPressure ? 0 : pressure);
+            pacer.getRate().recordPressure(stream.computePressure(liveLatency.pollPressure()));
         }
         isStepScheduled = hasMore || isBusy || backlog.hasWaitingChange();
         if (isStepScheduled) {
@@ -247,7 +245,10 @@ public final class BackgroundRepair {
     }
 
     private boolean canWrite() {
-        return !batches.isBacklogged() && !replicas.isBacklogged() && detector.isHealthy();
+        return !batches.isBacklogged()
+                && !replicas.isBacklogged()
+                && detector.isHealthy()
+                && !stream.isBehindLiveLanes();
     }
 
     private boolean canStartWork(WorkKind kind) {

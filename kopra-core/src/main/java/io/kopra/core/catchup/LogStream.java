@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +37,16 @@ public final class LogStream {
     /** After so many consecutive timeouts, a slice is left to the repair of single groups. */
     private static final int MAX_TIMEOUT_COUNT = 3;
 
-    /** While the peers' event loops are below this, they and this node have the capacity to repair groups on demand. */
-    private static final int LIGHT_LOAD_CPU_PERCENT = 50;
+    /** Under light load, the standby ends in so many ticks. The steps stop if the repairs on demand end the light load. */
+    private static final int LIGHT_RETURN_TICKS = 4;
 
-    private static final int SATURATED_CPU_PERCENT = 90;
+    /** The stream is due after twice the length of the outage, but within these bounds: 30 s and 4 minutes by default. */
+    private static final int MIN_SCHEDULE_LEASES = 15;
+
+    private static final int MAX_SCHEDULE_LEASES = 120;
+
+    /** A pass omits each shard's last seconds. After so many groups, a second pass is cheaper than single repairs of those. */
+    private static final int MIN_GROUPS_FOR_SECOND_PASS = 4_096;
 
     /** The group in which the last page ended, and how many entries it had left after its first page. */
     static final class GroupLag {
@@ -93,7 +100,7 @@ public final class LogStream {
     private final Topology topology;
     private final ShardTerms terms;
     private final Standby standby;
-    private final LoadMonitor loadMonitor;
+    private final CatchUpLoad load;
     private final RepairPacer pacer;
     private final CatchUpQueries queries;
     private final LogPageApplier applier;
@@ -108,6 +115,11 @@ public final class LogStream {
 
     private long standbyStartCount;
     private long startNanos;
+    private long caughtUpNanos;
+    private long nextActivationNanos;
+    private boolean isBehindSchedule;
+    private boolean isSecondPass;
+    private long streamedGroupCount;
     private long shardMapVersion;
     private int nextShard;
     private int transferCount;
@@ -131,7 +143,10 @@ public final class LogStream {
         this.topology = localVoter.topology();
         this.terms = localVoter.terms();
         this.standby = standby;
-        this.loadMonitor = loadMonitor;
+        load = new CatchUpLoad(runtime, topology, loadMonitor);
+        // A node that has just started does not know the length of its outage.
+        caughtUpNanos = runtime.getNowNanos()
+                - MAX_SCHEDULE_LEASES * runtime.intervals().leaseNanos();
         this.pacer = pacer;
         this.queries = queries;
         this.applier = applier;
@@ -151,8 +166,46 @@ public final class LogStream {
     }
 
     /** Called once per tick. */
-    void expireQueries() {
+    void runTick() {
         queries.expireQueries();
+        if (standby.getShardCount() == 0) {
+            caughtUpNanos = runtime.getNowNanos();
+        }
+        load.sampleInboundLag();
+        if (load.needsStandby()) {
+            standby.startStandby();
+        }
+        isBehindSchedule = standby.getShardCount() > 0 && computeFinishedFraction() < computeDueFraction();
+    }
+
+    private double computeFinishedFraction() {
+        return (double) countVotingShards(getFirstLaggingShard())
+                / Math.max(1, countVotingShards(topology.getShardMap().getShardsCount()));
+    }
+
+    private long countVotingShards(int endShard) {
+        return IntStream.range(0, endShard)
+                .filter(shard -> topology.findVotersIfVoting(shard) != null)
+                .count();
+    }
+
+    private double computeDueFraction() {
+        long leaseNanos = runtime.intervals().leaseNanos();
+        return (double) (runtime.getNowNanos() - startNanos)
+                / Math.clamp(
+                        2 * (startNanos - caughtUpNanos),
+                        MIN_SCHEDULE_LEASES * leaseNanos,
+                        MAX_SCHEDULE_LEASES * leaseNanos);
+    }
+
+    /** See {@link CatchUpLoad#isBehindLiveLanes}. */
+    boolean isBehindLiveLanes() {
+        return load.isBehindLiveLanes();
+    }
+
+    /** Adds the peers' load to {@code latencyPressure}. A stream that is behind its schedule yields only to an overload. */
+    double computePressure(double latencyPressure) {
+        return isBehindSchedule && !load.isAnyPeerOverloaded() ? 0 : Math.max(latencyPressure, load.computePressure());
     }
 
     /** Requests as many pages as the pacer and the window allow. */
@@ -171,37 +224,47 @@ public final class LogStream {
         while (!transfers.isEmpty() && transfers.element().cursor == null) {
             transfers.remove();
         }
-        standby.activateShards(isLoadLight() ? topology.getShardMap().getShardsCount() : getFirstLaggingShard());
-    }
-
-    /** Returns whether some shard is on standby, while no peer is saturated or slow and this node is not slow. */
-    boolean isOnStandbyWithoutOverload() {
-        return standby.getShardCount() > 0
-                && loadMonitor.countLateTicks(2) < 2
-                && topology.getPeers().stream()
-                        .filter(Peer::isResponsive)
-                        .map(loadMonitor::getReport)
-                        .noneMatch(report ->
-                                report.getLoopCpuPercent() >= SATURATED_CPU_PERCENT || LoadMonitor.isSlow(report));
+        standby.activateShards(getFirstLaggingShard());
+        activateShardsIfLoadIsLight();
+        startSecondPassIfUseful();
     }
 
     /** A standby costs requests a longer round trip, which only a busy cluster gains from. */
-    private boolean isLoadLight() {
-        // A report that is older than a tick may precede the outage, and 0 means that the peer has measured nothing
-        // yet.
-        return runtime.getNowNanos() - startNanos >= runtime.intervals().getTickNanos()
+    private void activateShardsIfLoadIsLight() {
+        if (runtime.getNowNanos() >= nextActivationNanos && standby.getShardCount() > 0 && load.isLight()) {
+            nextActivationNanos = runtime.getNowNanos() + runtime.intervals().getTickNanos();
+            int shardCount = topology.getShardMap().getShardsCount();
+            standby.activateShards(Math.min(
+                    shardCount, shardCount - standby.getShardCount() + Math.ceilDiv(shardCount, LIGHT_RETURN_TICKS)));
+        }
+    }
+
+    /** While another site is absent, the entries are retained for it, and a second pass would read them all again. */
+    private void startSecondPassIfUseful() {
+        if (!isRunning()
+                && !isSecondPass
+                && streamedGroupCount >= MIN_GROUPS_FOR_SECOND_PASS
                 && topology.getPeers().stream()
-                        .filter(Peer::isResponsive)
-                        .mapToInt(peer -> loadMonitor.getReport(peer).getLoopCpuPercent())
-                        .allMatch(cpuPercent -> cpuPercent > 0 && cpuPercent < LIGHT_LOAD_CPU_PERCENT);
+                        .noneMatch(peer ->
+                                peer.isSuspected() || peer.getLastHeartbeat().getStandbyShardCount() > 0)) {
+            isSecondPass = true;
+            nextShard = 0;
+        }
     }
 
     /** Drops the transfers after another outage, or a change of the shard map. */
     private void restartIfOutdated() {
         if (standbyStartCount != standby.getStartCount()
                 || shardMapVersion != topology.getShardMap().getVersion()) {
-            nextShard = standbyStartCount == standby.getStartCount() ? getFirstLaggingShard() : 0;
-            startNanos = runtime.getNowNanos();
+            nextShard = getFirstLaggingShard();
+            if (standbyStartCount != standby.getStartCount()) {
+                nextShard = 0;
+                startNanos = runtime.getNowNanos();
+                isSecondPass = false;
+                streamedGroupCount = 0;
+            }
+            // A load report that is older than a tick may precede the outage.
+            nextActivationNanos = runtime.getNowNanos() + runtime.intervals().getTickNanos();
             standbyStartCount = standby.getStartCount();
             shardMapVersion = topology.getShardMap().getVersion();
             transfers.forEach(transfer -> transfer.cursor = null);
@@ -292,6 +355,7 @@ public final class LogStream {
             sliceShardCount = Math.max(sliceShardCount, 2 * shardCount);
         }
         transfer.pageCount++;
+        streamedGroupCount += page.getLogsCount();
         applier.applyLogs(
                 transfer.slice,
                 source.getSite(),

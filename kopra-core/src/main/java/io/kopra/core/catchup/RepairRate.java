@@ -13,9 +13,6 @@ final class RepairRate {
 
     private static final double MAX_STEP_COST = 1024;
 
-    /** A standby delays each write more than a catch-up at this rate does: 16,000 groups of 4.5 entries a second. */
-    private static final double STANDBY_STEP_COST = 260;
-
     private static final double MAX_INCREASE = 0.15;
     private static final double DECREASE_FACTOR = 0.8;
 
@@ -84,14 +81,9 @@ final class RepairRate {
         recordDelay(delayNanos / PAGE_DELAY_RATIO);
     }
 
-    /** Reports {@link LiveLatency#pollPressure}. */
+    /** Reports {@link LogStream#computePressure}. */
     void recordPressure(double livePressure) {
         pressure = livePressure;
-    }
-
-    /** Returns whether the rate is so low that ending a standby sooner is worth some late writes. */
-    boolean isBelowStandbyRate() {
-        return stepCost < STANDBY_STEP_COST;
     }
 
     /** Reports how long a write has waited to reach the store. No reply waits for that, so no delay shows it. */

@@ -33,7 +33,7 @@ public final class Standby {
     }
 
     /** Puts all shards of this node on standby, because it may have missed entries in each. */
-    void startStandby() {
+    public void startStandby() {
         if (topology.getSiteCount() > 1) {
             shardCount = topology.getShardMap().getShardsCount();
             startCount++;

@@ -266,6 +266,10 @@ public final class LeaseHolder {
         if (reply.getHolderIncarnation() != localVoter.incarnation() || grantor.unprocessedCount > 0) {
             return;
         }
+        // A request is repeated while its page is late. Each copy of the page would then request all later pages again.
+        if (reply.getHasMore() && reply.getCursor() <= grantor.cursor) {
+            return;
+        }
         terms.mergeTerms(reply.getTerms());
         grantor.lastReplyId = Math.max(grantor.lastReplyId, reply.getReplyId());
         backlog.recordBacklog(peer, reply.getBacklogSequence());

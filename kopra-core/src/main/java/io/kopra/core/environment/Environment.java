@@ -16,4 +16,17 @@ public record Environment(
         SyncWatermark syncWatermark,
         Network network,
         Workers workers,
-        DataLossHandler dataLossHandler) {}
+        Admission admission,
+        DataLossHandler dataLossHandler) {
+    /** Creates an environment with {@link Admission#IMMEDIATE}. */
+    public Environment(
+            Clock clock,
+            RandomGenerator random,
+            Storage storage,
+            SyncWatermark syncWatermark,
+            Network network,
+            Workers workers,
+            DataLossHandler dataLossHandler) {
+        this(clock, random, storage, syncWatermark, network, workers, Admission.IMMEDIATE, dataLossHandler);
+    }
+}

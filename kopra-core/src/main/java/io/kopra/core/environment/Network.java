@@ -17,6 +17,11 @@ public interface Network {
      */
     void sendFrame(String address, Lane lane, Frame frame);
 
+    /** Returns how long the frames since the previous call have waited for a saturated event loop, on average. */
+    default long pollInboundLagNanos() {
+        return 0;
+    }
+
     /** Returns the size of the frames for {@code address} that {@code lane} has taken and not yet sent. */
     default long countQueuedBytes(String address, Lane lane) {
         return 0;

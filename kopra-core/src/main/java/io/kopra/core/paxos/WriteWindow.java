@@ -1,7 +1,9 @@
 package io.kopra.core.paxos;
 
+import io.kopra.core.proto.Call;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.Intervals;
+import io.kopra.core.runtime.UsageShares;
 
 /**
  * Limits the groups for which a leader has writes in progress, so that overload is refused before it is queued at the
@@ -11,6 +13,7 @@ import io.kopra.core.runtime.Intervals;
 public final class WriteWindow {
     private static final int MIN_GROUPS = 128;
     private static final int MAX_GROUPS = 32_768;
+    private static final double RESERVED_DELIVERY_FRACTION = 0.25;
 
     /** An unlimited window tolerates so many delayed ticks in a row, as while a successor takes over. */
     static final int MAX_BURST_TICKS = 4;
@@ -23,6 +26,9 @@ public final class WriteWindow {
 
     /** 15 ms by default, which leaves 10 ms of a write's latency budget for the client's hops and the evaluation. */
     private final long lateNanos;
+
+    /** Counts only while the window is at least half full, so that a healthy leader pays nothing for it. */
+    private final UsageShares shares = new UsageShares();
 
     private int maxGroups = MAX_GROUPS;
     private int promptCount;
@@ -59,17 +65,29 @@ public final class WriteWindow {
         } else if (promptCount > 0 || groupCount < maxGroups) {
             maxGroups = Math.min(MAX_GROUPS, maxGroups + maxGroups / 4);
         }
+        shares.decayUsage();
         promptCount = 0;
         delayedCount = 0;
         severelyDelayedCount = 0;
     }
 
-    public boolean isFull(int groupCount) {
-        return groupCount >= maxGroups;
+    /** Returns whether {@code call} may start the writes of one more group, beside {@code groupCount} others. */
+    public boolean tryAdmitWrite(Call call, int groupCount) {
+        if (2 * groupCount < maxGroups) {
+            return true;
+        }
+        boolean isAdmitted = groupCount < computeLimit(call);
+        if (isAdmitted) {
+            shares.recordUsage(call, 1);
+        }
+        return isAdmitted;
     }
 
-    /** Deliveries may be delayed, so they leave half of the window to clients' writes. */
-    public boolean isFullForDeliveries(int groupCount) {
-        return isFull(2 * groupCount);
+    /** Light owners may exceed the window. Deliveries beyond their reserved share leave half of it to clients' writes. */
+    private int computeLimit(Call call) {
+        if (call.hasDelivery()) {
+            return shares.computeFraction(call) < RESERVED_DELIVERY_FRACTION ? 2 * maxGroups : maxGroups / 2;
+        }
+        return shares.isLightOwner(call) ? 2 * maxGroups : maxGroups;
     }
 }

@@ -11,6 +11,7 @@ import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.IndexedSet;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.runtime.UsageShares;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,13 +21,14 @@ public final class CallTable {
     /** After this many routings, the client's backoff takes over. That breaks a duel of two candidates. */
     static final int MAX_RETRIES = 3;
 
-    private static final int SYSTEM_RESERVE_DIVISOR = 8;
+    private static final int RESERVE_DIVISOR = 8;
 
     private final NodeRuntime runtime;
     private final Topology topology;
     private final ReplicaCache replicas;
     private final Consumer<PendingCall> router;
     private final SlowRequests slowRequests = new SlowRequests();
+    private final UsageShares shares = new UsageShares();
     private final IndexedSet<PendingCall> calls = new IndexedSet<>();
     private List<PendingCall> blockedCalls = new ArrayList<>();
     private long byteCount;
@@ -49,12 +51,33 @@ public final class CallTable {
         systemByteCount += pending.isForSystemGroup() ? pending.getHeapBytes() : 0;
         runtime.countEvent(EventCounts.Event.REQUESTS);
         if (exceedsLimits(pending)) {
-            runtime.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
-            pending.refuseForNodeOverload("Node %s has %d pending requests"
-                    .formatted(runtime.settings().nodeName(), calls.getSize()));
-        } else {
+            refuseCall(
+                    pending,
+                    "Node %s has %d pending requests"
+                            .formatted(runtime.settings().nodeName(), calls.getSize()));
+        } else if (origin.sender() == null) {
             routeCall(pending);
+        } else {
+            // Executing it now would delay the votes behind it on the same link.
+            runtime.environment()
+                    .admission()
+                    .submitForwardedCall(
+                            call,
+                            origin.sender().memberId(),
+                            () -> routeUnlessDone(pending),
+                            () -> refuseCall(pending, "The forwarded request waited too long in the node's queue"));
         }
+    }
+
+    private void routeUnlessDone(PendingCall call) {
+        if (!call.isDone()) {
+            routeCall(call);
+        }
+    }
+
+    private void refuseCall(PendingCall call, String message) {
+        runtime.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
+        call.refuseForNodeOverload(message);
     }
 
     /**
@@ -63,13 +86,27 @@ public final class CallTable {
      */
     private boolean exceedsLimits(PendingCall pending) {
         long maxBytes = runtime.settings().capacity().maxBufferedBytes();
-        if (pending.isForSystemGroup()
-                && systemByteCount - pending.getHeapBytes() < maxBytes / SYSTEM_RESERVE_DIVISOR) {
+        if (pending.isForSystemGroup() && systemByteCount - pending.getHeapBytes() < maxBytes / RESERVE_DIVISOR) {
             return false;
         }
-        // Deliveries may be delayed, so they leave a quarter of the bytes to clients.
-        return (calls.getSize() > 1 && byteCount > (pending.getCall().hasDelivery() ? maxBytes / 4 * 3 : maxBytes))
-                || replicas.isBacklogged();
+        if (replicas.isBacklogged()
+                || (calls.getSize() > 1
+                        && byteCount > maxBytes / 2
+                        && byteCount > computeLimit(pending.getCall(), maxBytes))) {
+            return true;
+        }
+        if (byteCount > maxBytes / 2) {
+            shares.recordUsage(pending.getCall(), pending.getHeapBytes());
+        }
+        return false;
+    }
+
+    /** Deliveries may be delayed, so they leave a quarter of the bytes to clients. Light owners have a reserve beyond the limit. */
+    private long computeLimit(Call call, long maxBytes) {
+        if (shares.isLightOwner(call)) {
+            return maxBytes + maxBytes / RESERVE_DIVISOR;
+        }
+        return call.hasDelivery() ? maxBytes / 4 * 3 : maxBytes;
     }
 
     public SlowRequests getSlowRequests() {
@@ -107,7 +144,7 @@ public final class CallTable {
     private void routeBlockedCalls() {
         List<PendingCall> dueCalls = blockedCalls;
         blockedCalls = new ArrayList<>();
-        dueCalls.stream().filter(call -> !call.isDone()).forEach(this::routeCall);
+        dueCalls.forEach(this::routeUnlessDone);
     }
 
     void removeCall(PendingCall call) {
@@ -118,6 +155,7 @@ public final class CallTable {
 
     /** Called once per tick. */
     public void expireCalls() {
+        shares.decayUsage();
         long nowNanos = runtime.getNowNanos();
         for (PendingCall call : calls.copyElements()) {
             VoterSet voters = topology.findVotersIfVoting(call.getShard());

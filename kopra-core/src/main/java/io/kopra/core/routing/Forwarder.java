@@ -61,6 +61,7 @@ public final class Forwarder {
     private final Map<Integer, Long> probeIdsByMemberId = new TreeMap<>();
 
     private final Map<SharedResponseKey, ForwardedResponse.Builder> sharedResponses = new LinkedHashMap<>();
+    private final ForwardWindows windows = new ForwardWindows();
     private long nextProbeNanos;
 
     private final AbandonedCalls abandonedCalls;
@@ -115,6 +116,10 @@ public final class Forwarder {
     }
 
     private void forwardCall(PendingCall call, int memberId, int declinedSites) {
+        if (!windows.tryAcquireSlot(memberId, call.getCall())) {
+            call.sendResponse(ForwardWindows.REFUSAL);
+            return;
+        }
         long nowNanos = runtime.getNowNanos();
         int callBytes = call.getCall().getSerializedSize();
         // Long enough for a commit that waits out a lease, and short enough to retry after a lost frame.
@@ -287,6 +292,7 @@ public final class Forwarder {
     private void finishForward(long forwardId, Response response) {
         Forward forward = forwards.remove(forwardId);
         if (forward != null) {
+            windows.recordResponse(forward.memberId(), forward.call().getCall(), response);
             forward.call().sendResponse(markOverloadAsRemote(response));
         }
     }
@@ -316,7 +322,13 @@ public final class Forwarder {
                             || (forward.hasFallback() && !peer.isResponsive()));
             return (nowNanos >= forward.deadlineNanos() || hasFailed) && expired.add(forward);
         });
+        windows.finishTick();
         for (Forward forward : expired) {
+            Peer peer = topology.findPeer(forward.memberId());
+            windows.recordMissingResponse(
+                    forward.memberId(),
+                    forward.call().getCall(),
+                    peer != null && peer.isResponsive() && !peer.isSuspected());
             probeIdsByMemberId.computeIfAbsent(
                     forward.memberId(), _ -> runtime.requestIds().allocateId());
             abandonedCalls.addCall(forward.call(), forward.memberId());

@@ -23,7 +23,6 @@ import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Elections;
 import io.kopra.core.paxos.PlacementPolicy;
 import io.kopra.core.paxos.Replicator;
-import io.kopra.core.paxos.WriteWindow;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupState;
@@ -122,10 +121,8 @@ public final class WritePipeline {
         }
         WriteQueue queue = queues.findState(replica);
         if (queue == null) {
-            WriteWindow window = replicator.getWriteWindow();
-            if (call.getCall().hasDelivery()
-                    ? window.isFullForDeliveries(queues.getGroupCount())
-                    : window.isFull(queues.getGroupCount()) && !ShardRecords.isSystemGroup(replica.getGroupId())) {
+            if (!replicator.getWriteWindow().tryAdmitWrite(call.getCall(), queues.getGroupCount())
+                    && !ShardRecords.isSystemGroup(replica.getGroupId())) {
                 runtime.countEvent(EventCounts.Event.OVERLOAD_REFUSALS);
                 call.refuseForNodeOverload("The voters cannot keep up with this leader's writes");
                 return;

@@ -42,6 +42,7 @@ public final class PeerNetwork implements Network {
     private final AddressVerifier verifier;
     private final FrameReceiver receiver;
     private final TrafficCounters counters;
+    private final InboundLag inboundLag = new InboundLag();
     private final ByteBudget largeFrameBudget = new ByteBudget(
             Capacity.computeForHeap(Runtime.getRuntime().maxMemory()).getTransferBytes());
     private final Map<LinkId, PeerLink> links = new HashMap<>();
@@ -55,7 +56,12 @@ public final class PeerNetwork implements Network {
         this.ioThreads = ioThreads;
         this.dialer = dialer;
         verifier = new AddressVerifier(dialer);
-        this.receiver = receiver;
+        this.receiver = new FrameReceiver(
+                frame -> {
+                    inboundLag.recordFrame(frame, reactor.isKeepingUp());
+                    receiver.frameHandler().accept(frame);
+                },
+                receiver.clusterId());
         this.counters = counters;
     }
 
@@ -67,6 +73,11 @@ public final class PeerNetwork implements Network {
             reactor.runAfterIteration(this::flushLinks);
         }
         unflushedLinks.add(link);
+    }
+
+    @Override
+    public long pollInboundLagNanos() {
+        return inboundLag.pollMeanLagNanos();
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 
 /**
  * The first handler of a socket on the {@link Reactor}. A poll only copies bytes into this queue. Each read is decrypted,
@@ -21,11 +22,22 @@ public final class InputQueue extends ChannelDuplexHandler {
 
     private final Reactor reactor;
     private final Priority priority;
+    private final Executor executor;
     private final Queue<SocketRead> reads = new ArrayDeque<>(2);
     private long queuedBytes;
     private long arrivalNanos;
 
     public InputQueue(Reactor reactor, Priority priority) {
+        this(reactor, priority, event -> reactor.submitEvent(priority, event));
+    }
+
+    /** Creates the queue of a client's socket. */
+    public InputQueue(Reactor reactor, Flow flow) {
+        this(reactor, Priority.CLIENT, event -> reactor.submitClientEvent(flow, () -> 1, event));
+    }
+
+    private InputQueue(Reactor reactor, Priority priority, Executor executor) {
+        this.executor = executor;
         this.reactor = reactor;
         this.priority = priority;
     }
@@ -78,7 +90,7 @@ public final class InputQueue extends ChannelDuplexHandler {
     }
 
     private void submitEvent(ChannelHandlerContext context) {
-        reactor.submitEvent(priority, () -> {
+        executor.execute(() -> {
             if (reads.size() > 1) {
                 submitEvent(context);
             }

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -32,8 +33,10 @@ public final class Reactor {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
     private static final long MAX_POLL_NANOS = Duration.ofHours(1).toNanos();
 
+    private final FairQueue clientEvents = new FairQueue();
     private final List<Queue<Runnable>> queues = Arrays.stream(Priority.values())
-            .<Queue<Runnable>>map(_ -> new ConcurrentLinkedQueue<>())
+            .<Queue<Runnable>>map(
+                    priority -> priority == Priority.CLIENT ? clientEvents : new ConcurrentLinkedQueue<>())
             .toList();
     private final long[] inputBytes = new long[queues.size()];
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
@@ -126,6 +129,17 @@ public final class Reactor {
                 reportFailure(failure);
             }
         }
+    }
+
+    /** Like {@link #submitEvent}, for {@link Priority#CLIENT}. The flows take turns by their events' {@code cost}, read when each runs. */
+    public void submitClientEvent(Flow flow, IntSupplier cost, Runnable event) {
+        clientEvents.addEvent(flow, cost, event);
+        eventLoop.wakeup();
+    }
+
+    /** Returns whether the previous iteration emptied its queues. Called on the loop. */
+    public boolean isKeepingUp() {
+        return isKeepingUp;
     }
 
     /** Runs {@code task} in the flush that ends this iteration. Called on the loop. */

@@ -4,6 +4,7 @@ import io.grpc.Attributes;
 import io.kopra.client.transport.BootId;
 import io.kopra.core.clock.SenderClock;
 import io.kopra.core.proto.ClockEvidence;
+import io.kopra.server.reactor.Flow;
 import io.kopra.server.security.Credential;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -84,6 +85,10 @@ final class ClientConnection {
 
     long getId() {
         return id;
+    }
+
+    Flow getFlow() {
+        return new Flow(credential.getCertificateId(), id);
     }
 
     /** Returns whether this is a framed stream of small requests and responses. */

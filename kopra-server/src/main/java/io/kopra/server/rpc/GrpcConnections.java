@@ -95,8 +95,11 @@ final class GrpcConnections extends ServerTransportFilter {
         if (limiter.admitSocket(socket)) {
             Http2ConnectionHandler http2 = connection.getSocket().pipeline().get(Http2ConnectionHandler.class);
             http2.decoder()
-                    .frameListener(
-                            new UnaryCallShedder(http2, service.getRequests(), () -> limiter.isMemoryLow(socket)));
+                    .frameListener(new UnaryCallShedder(
+                            http2,
+                            service.getRequests(),
+                            connection.getCredential().getCertificateId(),
+                            () -> limiter.isMemoryLow(socket)));
             BlockedStreams blockedStreams = new BlockedStreams(connection, http2);
             http2.decoder().frameListener(blockedStreams);
             evictor.addConnection(blockedStreams);

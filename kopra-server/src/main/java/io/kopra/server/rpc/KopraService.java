@@ -13,7 +13,6 @@ import io.kopra.api.proto.ResponseBatch;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.clock.SenderClock;
 import io.kopra.core.runtime.Intervals;
-import io.kopra.server.reactor.Priority;
 import io.kopra.server.reactor.Reactor;
 import io.kopra.server.reactor.SystemClock;
 import io.kopra.server.security.Credential;
@@ -74,8 +73,8 @@ public final class KopraService {
         ClientConnection connection = new ClientConnection(
                 socket, credential, new SenderClock(SystemClock.INSTANCE, intervals), trustsLocalClocks, unsentBytes);
         socket.closeFuture()
-                .addListener(
-                        _ -> reactor.submitEvent(Priority.CLIENT, () -> onConnectionClosed.accept(connection.getId())));
+                .addListener(_ -> reactor.submitClientEvent(
+                        connection.getFlow(), () -> 1, () -> onConnectionClosed.accept(connection.getId())));
         return connection;
     }
 

@@ -34,6 +34,13 @@ final class QueueDelayLimit {
             backlogStartNanos = nowNanos;
         }
         lastLongWaitNanos = nowNanos;
-        return waitNanos < limitNanos && (nowNanos - backlogStartNanos) / MAX_BACKLOG_LIMITS < limitNanos;
+        return isWithinLimit(waitNanos);
+    }
+
+    /** Like {@link #admitRequests}, with the limit at the last long wait. Records nothing. */
+    boolean isWithinLimit(long waitNanos) {
+        long limitNanos = maxWaitNanos.getAsLong();
+        boolean isBurst = (lastLongWaitNanos - backlogStartNanos) / MAX_BACKLOG_LIMITS < limitNanos;
+        return waitNanos < (isBurst ? limitNanos : limitNanos / OVERLOAD_LIMIT_DIVISOR);
     }
 }

@@ -15,6 +15,7 @@ import io.kopra.core.proto.Call;
 import io.kopra.core.proto.ClockEvidence;
 import io.kopra.core.read.SimpleRead;
 import io.kopra.server.metrics.RequestMetrics;
+import io.kopra.server.reactor.Flow;
 import io.kopra.server.reactor.Priority;
 import io.kopra.server.reactor.Reactor;
 import io.kopra.server.security.Identity;
@@ -23,27 +24,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Admission control for client requests. Those that an I/O thread has read wait here for the event loop. */
+/** Decodes client requests, passes them through the {@link AdmissionQueue}, and executes or refuses them. */
 public final class RequestQueue {
-    /** About 12,000 small requests, which the event loop takes in well under a second. */
-    static final long MAX_QUEUED_BYTES = 16 << 20;
-
-    /** A larger batch is several events, so that it cannot delay control traffic. */
-    private static final int MAX_CALLS_PER_EVENT = 128;
-
     private static final RequestError QUEUE_FULL = KopraException.createNodeOverloadError(
-            "The node's request queue is at its limit of " + MAX_QUEUED_BYTES + " bytes");
-    /** A request that has waited this long for the event loop is refused; see {@link QueueDelayLimit}. */
-    public static final long MAX_QUEUED_NANOS = Duration.ofSeconds(1).toNanos();
+            "The node's request queue is at its limit of " + AdmissionQueue.MAX_QUEUED_BYTES + " bytes");
 
     private static final RequestError QUEUE_SLOW =
             KopraException.createNodeOverloadError("The request waited too long in the node's queue");
 
-    private static final long BACKLOG_NANOS = Duration.ofMillis(100).toNanos();
     private static final RequestError UNREAD =
             KopraException.createNodeOverloadError("The node cannot keep up with unary calls");
 
@@ -53,25 +45,20 @@ public final class RequestQueue {
     private final Reactor reactor;
     private final CallHandler callHandler;
     private final RequestMetrics metrics;
-    private final AtomicLong queuedBytes = new AtomicLong();
-
-    /** Has a limit of its own, so that large requests cannot cause the refusal of small ones. */
-    private final AtomicLong liveQueuedBytes = new AtomicLong();
+    private final AdmissionQueue admission;
 
     private final AtomicLong droppedResponseCount = new AtomicLong();
-    private final QueueDelayLimit delayLimit;
-    private volatile boolean isDraining;
 
-    /** How long the last request from an I/O thread waited for the event loop. */
-    private volatile long lastWaitNanos;
+    private final AtomicInteger queuedBatchCount = new AtomicInteger();
+    private volatile boolean isDraining;
 
     /** These two belong to the event loop. Watches are not counted: they have no end to wait for. */
     private int runningCallCount;
 
     private @Nullable CountDownLatch drainedLatch;
 
-    public RequestQueue(Reactor reactor, CallHandler callHandler, RequestMetrics metrics, LongSupplier maxQueuedNanos) {
-        delayLimit = new QueueDelayLimit(maxQueuedNanos);
+    public RequestQueue(Reactor reactor, CallHandler callHandler, RequestMetrics metrics, AdmissionQueue admission) {
+        this.admission = admission;
         this.reactor = reactor;
         this.callHandler = callHandler;
 
@@ -95,9 +82,9 @@ public final class RequestQueue {
         return new Submission(sink, arrivalNanos);
     }
 
-    /** Returns whether a request from an I/O thread would probably wait for long. */
-    boolean isBacklogged() {
-        return lastWaitNanos >= BACKLOG_NANOS && queuedBytes.get() >= MAX_QUEUED_BYTES / 32;
+    /** See {@link AdmissionQueue#isBacklogged}. */
+    boolean isBacklogged(long certificateId) {
+        return admission.isBacklogged(certificateId);
     }
 
     /** Returns how many responses {@link ResponseSink} has replaced with an error. */
@@ -112,7 +99,7 @@ public final class RequestQueue {
 
     private void signalIfDrained() {
         CountDownLatch latch = drainedLatch;
-        if (latch != null && runningCallCount == 0) {
+        if (latch != null && runningCallCount == 0 && queuedBatchCount.get() == 0) {
             // Two steps, so that the responses of this iteration reach their I/O threads first.
             reactor.runAfterIteration(() -> reactor.runAfterIteration(latch::countDown));
         }
@@ -123,12 +110,14 @@ public final class RequestQueue {
         private final Identity identity;
         private final ClientConnection connection;
         private final ResponseSink sink;
-        private final AtomicLong ownQueuedBytes;
+        private final Flow flow;
+        private final boolean isLive;
         private final long arrivalNanos;
         private final boolean isOnLoop = reactor.isCurrentThread();
         private List<Call> calls = new ArrayList<>();
         private List<SimpleRead> reads = new ArrayList<>();
         private long callBytes;
+        private int cost;
         private @Nullable Deadline deadline;
         private ClockEvidence clockEvidence = ClockEvidence.getDefaultInstance();
 
@@ -136,7 +125,8 @@ public final class RequestQueue {
             this.sink = sink;
             this.arrivalNanos = arrivalNanos;
             connection = sink.getConnection();
-            ownQueuedBytes = connection.isLive() ? liveQueuedBytes : queuedBytes;
+            flow = connection.getFlow();
+            isLive = connection.isLive();
             identity = connection.getCredential().getIdentity();
         }
 
@@ -212,18 +202,16 @@ public final class RequestQueue {
             List<SimpleRead> eventReads = reads;
             Call caller = describeCaller(Call.newBuilder());
             long eventBytes = callBytes;
+            int eventCost = cost;
             reads = new ArrayList<>();
             calls = new ArrayList<>();
             callBytes = 0;
-            ownQueuedBytes.addAndGet(eventBytes);
+            cost = 0;
+            queuedBatchCount.incrementAndGet();
             long queuedNanos = isOnLoop ? arrivalNanos : System.nanoTime();
-            reactor.dispatchEvent(Priority.CLIENT, () -> {
-                long waitNanos = System.nanoTime() - queuedNanos;
+            admission.submitBatch(flow, eventCost, eventBytes, isLive, queuedNanos, (waitNanos, isAdmitted) -> {
                 callHandler.recordRequestDelay(waitNanos);
-                if (!isOnLoop) {
-                    lastWaitNanos = waitNanos;
-                }
-                if (delayLimit.admitRequests(waitNanos, queuedNanos + waitNanos)) {
+                if (isAdmitted) {
                     callHandler.prefetchCalls(eventCalls);
                     eventCalls.forEach(this::runCall);
                     serveReads(caller, eventReads);
@@ -231,24 +219,23 @@ public final class RequestQueue {
                     eventReads.forEach(read -> sink.acceptResponse(createRefusal(read.getRequestId(), QUEUE_SLOW)));
                     eventCalls.forEach(this::refuseCall);
                 }
-                ownQueuedBytes.addAndGet(-eventBytes);
+                queuedBatchCount.decrementAndGet();
+                signalIfDrained();
             });
         }
 
-        /** A request of any size is admitted while the queue is below its limit. */
         private @Nullable RequestError checkAdmission() {
             if (isDraining) {
                 return STOPPING;
             }
-            return !isOnLoop && ownQueuedBytes.get() + callBytes >= MAX_QUEUED_BYTES ? QUEUE_FULL : null;
+            return admission.hasSpace(flow.certificateId(), isLive, callBytes) ? null : QUEUE_FULL;
         }
 
         private void addCall(Call.Builder call, long heapBytes, int expansionBytes) {
-            if (call.getRequestOrBuilder().getReadOrBuilder().getCreatesPin()) {
-                call.setCertificateId(connection.getCredential().getCertificateId());
-            }
+
             calls.add(describeCaller(call.setExpansionBytes(expansionBytes)));
-            countRequest(heapBytes);
+            countRequest(
+                    heapBytes, AdmissionQueue.computeCallCost(calls.getLast().getSerializedSize()));
         }
 
         private void addRead(SimpleRead read, long heapBytes) {
@@ -256,20 +243,22 @@ public final class RequestQueue {
                 recordTimestamp(read.getSentNanos());
             }
             reads.add(read);
-            countRequest(heapBytes);
+            countRequest(heapBytes, 1);
         }
 
         private Call describeCaller(Call.Builder call) {
             return call.setClockEvidence(clockEvidence)
                     .setConnectionId(connection.getId())
+                    .setCertificateId(flow.certificateId())
                     .setGroupPrefix(identity.groupPrefix())
                     .setIsPrivileged(identity.hasRole(Identity.Role.ADMIN))
                     .build();
         }
 
-        private void countRequest(long heapBytes) {
+        private void countRequest(long heapBytes, int requestCost) {
+            cost += requestCost;
             callBytes += heapBytes;
-            if (calls.size() + reads.size() == MAX_CALLS_PER_EVENT) {
+            if (cost >= AdmissionQueue.MAX_BATCH_COST) {
                 flush();
             }
         }

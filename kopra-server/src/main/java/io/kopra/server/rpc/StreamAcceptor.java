@@ -9,7 +9,6 @@ import io.kopra.core.environment.Lane;
 import io.kopra.server.peer.PeerProtocol;
 import io.kopra.server.reactor.InputQueue;
 import io.kopra.server.reactor.IoThreads;
-import io.kopra.server.reactor.Priority;
 import io.kopra.server.reactor.Reactor;
 import io.kopra.server.security.Credential;
 import io.kopra.server.security.Identity.Role;
@@ -50,7 +49,7 @@ record StreamAcceptor(
         connection.setLive(!isBulk);
         connection.recordBootId(hello.getBootId());
         InputQueue input =
-                isBulk || ioThreads.findLiveThread() != null ? null : new InputQueue(reactor, Priority.CLIENT);
+                isBulk || ioThreads.findLiveThread() != null ? null : new InputQueue(reactor, connection.getFlow());
         ClientStream stream = new ClientStream(connection, services.kopra(), unfinishedMessages, input, ioThread);
         socket.pipeline().addLast(stream);
         IoThreads.moveChannel(

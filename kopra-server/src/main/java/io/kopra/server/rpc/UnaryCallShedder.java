@@ -1,5 +1,7 @@
 package io.kopra.server.rpc;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.CodedInputStream;
 import io.kopra.api.proto.KopraGrpc;
 import io.netty.buffer.ByteBuf;
@@ -34,7 +36,7 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
     /** An overload starts once every poll has been slow for this long, or with a refusal for another cause. */
     static final long OVERLOAD_NANOS = Duration.ofMillis(500).toNanos();
 
-    /** A poll admits at least this many calls, so that a pause of a lightly loaded node refuses none. */
+    /** A poll admits at least this many calls, in equal shares by certificate, so that a pause of a lightly loaded node refuses none. */
     static final int MIN_CALLS_PER_POLL = 256;
 
     /** After a refusal the socket is not read for this long, so that its next calls share their system calls. */
@@ -62,6 +64,7 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
 
     private final Http2ConnectionHandler http2;
     private final RequestQueue requests;
+    private final long certificateId;
     private final BooleanSupplier isMemoryLow;
 
     /** A refused stream has the id of its request, which is empty until the first DATA frame. */
@@ -70,10 +73,12 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
     private boolean isPaused;
     private long refusalCount;
 
-    UnaryCallShedder(Http2ConnectionHandler http2, RequestQueue requests, BooleanSupplier isMemoryLow) {
+    UnaryCallShedder(
+            Http2ConnectionHandler http2, RequestQueue requests, long certificateId, BooleanSupplier isMemoryLow) {
         super(http2.decoder().frameListener());
         this.http2 = http2;
         this.requests = requests;
+        this.certificateId = certificateId;
         this.isMemoryLow = isMemoryLow;
         requestIdKey = http2.connection().newKey();
     }
@@ -91,7 +96,9 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
             throws Http2Exception {
         if (!isLast
                 && PATH.contentEquals(headers.path())
-                && (!POLL.get().admitCall(context) || requests.isBacklogged() || isMemoryLow.getAsBoolean())) {
+                && (!POLL.get().admitCall(context, certificateId)
+                        || requests.isBacklogged(certificateId)
+                        || isMemoryLow.getAsBoolean())) {
             POLL.get().recordRefusal();
             http2.connection().stream(streamId).setProperty(requestIdKey, OptionalLong.empty());
         } else {
@@ -169,7 +176,7 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
 
     /** One pass of an I/O thread over its readable sockets, after which it runs its tasks. */
     private static final class Poll {
-        private int callCount;
+        private final Multiset<Long> callCountsByCertificateId = HashMultiset.create();
         private long startNanos;
         private boolean wasPreviousPollSlow;
 
@@ -178,15 +185,18 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
 
         private long overloadEndNanos = System.nanoTime();
 
-        boolean admitCall(ChannelHandlerContext context) {
-            if (callCount++ == 0) {
+        boolean admitCall(ChannelHandlerContext context, long certificateId) {
+            if (callCountsByCertificateId.isEmpty()) {
                 startNanos = System.nanoTime();
                 if (!wasPreviousPollSlow) {
                     delayStartNanos = startNanos;
                 }
                 context.executor().execute(this::finishPoll);
             }
-            if (callCount <= MIN_CALLS_PER_POLL) {
+            int previousCount = callCountsByCertificateId.add(certificateId, 1);
+            if (previousCount
+                    < MIN_CALLS_PER_POLL
+                            / callCountsByCertificateId.elementSet().size()) {
                 return true;
             }
             long nowNanos = System.nanoTime();
@@ -199,8 +209,9 @@ final class UnaryCallShedder extends Http2FrameListenerDecorator {
         }
 
         private void finishPoll() {
-            wasPreviousPollSlow = callCount > MIN_CALLS_PER_POLL && System.nanoTime() - startNanos >= MAX_POLL_NANOS;
-            callCount = 0;
+            wasPreviousPollSlow = callCountsByCertificateId.size() > MIN_CALLS_PER_POLL
+                    && System.nanoTime() - startNanos >= MAX_POLL_NANOS;
+            callCountsByCertificateId.clear();
         }
     }
 }

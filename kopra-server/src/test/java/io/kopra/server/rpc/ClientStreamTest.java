@@ -95,10 +95,10 @@ class ClientStreamTest {
 
     @Test
     void refusesARequestThatWaitedTooLongBehindAnotherClient() throws Exception {
-        server.maxQueuedNanos = RequestQueue.MAX_QUEUED_NANOS;
+        server.maxQueuedNanos = AdmissionQueue.MAX_QUEUED_NANOS;
         TestStream other = openStream(StreamKind.STREAM_KIND_CLIENT);
         server.callHandler = (call, onResponse) -> {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(RequestQueue.MAX_QUEUED_NANOS));
+            Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(AdmissionQueue.MAX_QUEUED_NANOS));
             onResponse.accept(StubServer.createResponse(call).build());
         };
 

@@ -45,6 +45,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
@@ -188,7 +189,7 @@ class KopraServiceTest {
 
     @Test
     void refusesARequestThatWaitedTooLongButNotAWatch() throws Exception {
-        server.maxQueuedNanos = RequestQueue.MAX_QUEUED_NANOS;
+        server.maxQueuedNanos = AdmissionQueue.MAX_QUEUED_NANOS;
         CountDownLatch released = server.blockLoop();
         var stream = stub.executeBatches();
         stream.write(createBatch(1, 1).toBuilder().addRequests(createWatch(0)).build());
@@ -196,7 +197,7 @@ class KopraServiceTest {
         stream.write(createMalformedBatch());
         assertThat(stream.read().getResponses(0).getError().getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
 
-        Thread.sleep(Duration.ofNanos(RequestQueue.MAX_QUEUED_NANOS));
+        Thread.sleep(Duration.ofNanos(AdmissionQueue.MAX_QUEUED_NANOS));
         released.countDown();
 
         assertThat(readResponses(stream, 2))
@@ -206,7 +207,7 @@ class KopraServiceTest {
 
     @Test
     void refusesUnaryCallsUnreadWhileTheLoopIsBehindAndThenRecovers() throws Exception {
-        server.maxQueuedNanos = RequestQueue.MAX_QUEUED_NANOS;
+        server.maxQueuedNanos = AdmissionQueue.MAX_QUEUED_NANOS;
         CountDownLatch started = new CountDownLatch(1);
         CountDownLatch finished = new CountDownLatch(1);
         var defaultHandler = server.callHandler;
@@ -222,7 +223,7 @@ class KopraServiceTest {
                 .build());
         stream.write(createMalformedBatch());
         stream.read();
-        Thread.sleep(Duration.ofNanos(RequestQueue.MAX_QUEUED_NANOS));
+        Thread.sleep(Duration.ofNanos(AdmissionQueue.MAX_QUEUED_NANOS));
         released.countDown();
         started.await();
 
@@ -240,6 +241,26 @@ class KopraServiceTest {
         waitUntil("the backlog has ended", () -> server.calls.size() == 1_000);
         assertThat(stub.execute(Request.getDefaultInstance()).hasError()).isFalse();
         assertThat(server.calls).noneMatch(call -> call.getRequest().hasCommit());
+    }
+
+    @Test
+    void takesTheRequestsOfAShortPauseForNoBacklog() throws Exception {
+        List<Boolean> backlogStates = new CopyOnWriteArrayList<>();
+        server.callHandler = (call, _) -> backlogStates.add(server.requests.isBacklogged(call.getCertificateId()));
+        var stream = stub.executeBatches();
+        stream.write(createMalformedBatch());
+        stream.read();
+        CountDownLatch released = server.blockLoop();
+        stream.write(RequestBatch.newBuilder()
+                .addAllRequests(Collections.nCopies(1_000, createWatch(0)))
+                .build());
+        stream.write(createMalformedBatch());
+        stream.read();
+        Thread.sleep(Duration.ofMillis(200));
+        released.countDown();
+
+        waitUntil("a request has run", () -> !backlogStates.isEmpty());
+        assertThat(backlogStates.getFirst()).isFalse();
     }
 
     @Test

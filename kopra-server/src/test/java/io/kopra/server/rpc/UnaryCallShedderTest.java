@@ -38,7 +38,7 @@ class UnaryCallShedderTest {
                 .build();
         channel.pipeline().addLast(http2);
         http2.connection().remote().maxActiveStreams(Integer.MAX_VALUE);
-        shedder = new UnaryCallShedder(http2, server.requests, () -> false);
+        shedder = new UnaryCallShedder(http2, server.requests, 1, () -> false);
     }
 
     @AfterEach

@@ -1,0 +1,113 @@
+package io.kopra.client;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Measures the queue of a {@link RequestWindow}, and tells a burst from an overload. The queue of a failover or a pause shrinks
+ * once the node answers, so none of it is refused. One that keeps growing would only time out, so it is then kept short, and new
+ * requests beyond that are refused at once (journal/admission.md).
+ */
+final class Backlog {
+    private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A growing queue is an overload at this age if it needs {@link #LONG_DRAIN_NANOS}. */
+    private static final long MIN_OVERLOAD_AGE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long LONG_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+    /** At this age, which covers a restarted node's warm-up, {@link #SHORT_DRAIN_NANOS} suffices. */
+    private static final long MAX_BURST_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final long SHORT_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** An overload ends after this time without a refusal. */
+    private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A caller with no more concurrent calls is never refused, and so gets its whole timeout. */
+    private static final int MIN_REFUSED_SIZE = 256;
+
+    private long startNanos;
+    private long sampleNanos;
+    private int arrivalCount;
+    private int answerCount;
+    private double arrivalsPerSecond;
+    private double answersPerSecond;
+    private int maxSize;
+    private boolean isOverloaded;
+    private long overloadEndNanos;
+
+    Backlog(long nowNanos) {
+        startNanos = nowNanos;
+        sampleNanos = nowNanos;
+    }
+
+    void countArrival() {
+        arrivalCount++;
+    }
+
+    void countAnswer() {
+        answerCount++;
+    }
+
+    boolean isOverloaded() {
+        return isOverloaded;
+    }
+
+    /** Returns the requests that reach the queue for each one that the node answers. */
+    double computeDemandRatio() {
+        return arrivalsPerSecond / Math.max(1, answersPerSecond);
+    }
+
+    /** Called once per tick, with the numbers of waiting and of outstanding requests. Their sum is constant in a closed loop. */
+    void recordSize(int size, int outstandingCount, long lastRefusalNanos, long nowNanos) {
+        isOverloaded &= nowNanos - overloadEndNanos < 0;
+        if (size == 0 && !isOverloaded) {
+            startNanos = nowNanos;
+            maxSize = 0;
+        }
+        long elapsedNanos = nowNanos - sampleNanos;
+        if (elapsedNanos < SAMPLE_NANOS) {
+            return;
+        }
+        arrivalsPerSecond = (arrivalsPerSecond + arrivalCount * 1e9 / elapsedNanos) / 2;
+        answersPerSecond = (answersPerSecond + answerCount * 1e9 / elapsedNanos) / 2;
+        sampleNanos = nowNanos;
+        arrivalCount = 0;
+        answerCount = 0;
+        long ageNanos = nowNanos - startNanos;
+        boolean isGrowing = size + outstandingCount > maxSize + maxSize / 20;
+        // Without a refusal, the queue grows only because the window has yet to open.
+        if (isGrowing
+                && nowNanos - lastRefusalNanos <= elapsedNanos
+                && ageNanos >= MIN_OVERLOAD_AGE_NANOS
+                && estimateDrainNanos(size)
+                        >= (ageNanos >= MAX_BURST_AGE_NANOS ? SHORT_DRAIN_NANOS : LONG_DRAIN_NANOS)) {
+            isOverloaded = true;
+            overloadEndNanos = nowNanos + RECOVERY_NANOS;
+        }
+        maxSize = isGrowing ? size + outstandingCount : maxSize;
+    }
+
+    /** Returns whether a request that waits among {@code size} others is too old to be worth serving in an overload. */
+    boolean isStale(Deadline deadline, int size, long nowNanos) {
+        return mayRefuse(deadline, size, nowNanos) && nowNanos - deadline.startNanos() >= deadline.timeoutNanos() / 12;
+    }
+
+    /** Returns whether a new request may wait behind {@code size} others. */
+    boolean tryAdmitRequest(Deadline deadline, int size, long nowNanos) {
+        if (!mayRefuse(deadline, size, nowNanos) || estimateDrainNanos(size) < deadline.timeoutNanos() / 40) {
+            return true;
+        }
+        overloadEndNanos = nowNanos + RECOVERY_NANOS;
+        return false;
+    }
+
+    /** A longer timeout outlasts a longer overload. */
+    private boolean mayRefuse(Deadline deadline, int size, long nowNanos) {
+        return isOverloaded && size >= MIN_REFUSED_SIZE && nowNanos - startNanos >= deadline.timeoutNanos() / 10 * 3;
+    }
+
+    private long estimateDrainNanos(int size) {
+        return (long) (size * 1e9 / Math.max(1, answersPerSecond));
+    }
+}

@@ -301,6 +301,7 @@ final class NodeInstance {
     private NodeStatus.Builder readStatus() {
         return node.getStatus().toBuilder()
                 .addAllProblems(listProblems())
+                .addAllStageDelays(reactor.listStageDelays())
                 .putAllCounters(traffic.getTotals())
                 .putCounters("failed_handshakes", rpcServer.getFailedHandshakeCount())
                 .putCounters("loop_iterations", reactor.getIterationCount())

@@ -29,11 +29,13 @@ final class FrameDelays {
         Arrays.fill(minOffsetsNanos, NO_SAMPLE);
     }
 
-    void recordFrame(long sentNanos, long arrivalNanos) {
+    /** Returns the frame's delay. */
+    long recordFrame(long sentNanos, long arrivalNanos) {
         long offsetNanos = arrivalNanos - sentNanos;
         minOffsetsNanos[tickIndex] = Math.min(minOffsetsNanos[tickIndex], offsetNanos);
         baselineNanos = Math.min(baselineNanos, offsetNanos);
         delays.recordDelay(offsetNanos - baselineNanos);
+        return offsetNanos - baselineNanos;
     }
 
     /** Returns whether the frames of this tick were late. */

@@ -7,6 +7,7 @@ import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.Route;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.runtime.StageHistogram;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -71,6 +72,8 @@ public final class LoadMonitor {
     private final DelayCounter backlogDelays = new DelayCounter(BACKLOG_DELAY_NANOS - 1);
     private final ArrayDeque<Totals> recentTotals = new ArrayDeque<>();
     private final long startNanos;
+    private final StageHistogram frameHistogram;
+    private final StageHistogram requestHistogram;
 
     /** One bit for each tick of the window. The lowest is the latest. */
     private int lateTicks;
@@ -92,6 +95,8 @@ public final class LoadMonitor {
         this.topology = topology;
         this.messenger = messenger;
         this.syncWaitNanos = syncWaitNanos;
+        frameHistogram = runtime.stages().getHistogram("peer_frame");
+        requestHistogram = runtime.stages().getHistogram("client_queue");
         startNanos = runtime.getNowNanos();
     }
 
@@ -120,13 +125,14 @@ public final class LoadMonitor {
             peerLoads.put(peer, load);
         }
         if (frame.getSentNanos() != 0 && !frame.getIsBulk() && frame.getRoute() == Route.DIRECT) {
-            load.frameDelays.recordFrame(frame.getSentNanos(), runtime.getNowNanos());
+            frameHistogram.recordDelay(load.frameDelays.recordFrame(frame.getSentNanos(), runtime.getNowNanos()));
         }
     }
 
     /** Records how long a batch of client requests has waited for the event loop. */
     public void recordRequestDelay(long delayNanos) {
         requestDelays.recordDelay(delayNanos);
+        requestHistogram.recordDelay(delayNanos);
         backlogDelays.recordDelay(delayNanos);
     }
 

@@ -69,6 +69,7 @@ final class Inspector {
                 .setStoreStall(batches.getStoreStall())
                 .setIsRestoring(topology.getShardMap().getBackup().getIsRestoring())
                 .addAllHottestGroups(roles.router.getLoadSampler().listHottestGroups());
+        status.addAllStageDelays(runtime.stages().createSnapshots());
         roles.deadLetters.fillStatus(status);
         roles.savedCopies.fillStatus(status);
         if (topology.getGenerationGate().isGenerationRequired()) {

@@ -17,6 +17,7 @@ import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.runtime.StageHistogram;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.BatchNotice;
 import io.kopra.core.wire.ReplicaMessage;
@@ -92,6 +93,7 @@ public final class BatchLeader {
     private final WriteWindow window;
     private final WitnessSkipping skipping;
     private final Fallback fallback;
+    private final StageHistogram majorityDelays;
 
     /** By id, oldest first. */
     private final LinkedHashMap<Long, SentBatch> sentBatches = new LinkedHashMap<>();
@@ -124,6 +126,7 @@ public final class BatchLeader {
         this.window = window;
         this.skipping = skipping;
         this.fallback = fallback;
+        majorityDelays = runtime.stages().getHistogram("majority");
     }
 
     /** Returns whether the group's tail, if it has one, is in batches that leave out exactly {@code skippedSites}. */
@@ -238,8 +241,9 @@ public final class BatchLeader {
             long indexes = rest & batch.tally.findEquivalentIndexes(Long.numberOfTrailingZeros(rest));
             if (SiteSets.countSites(batch.tally.getAcceptedSites(indexes)) == voters.getMajority()) {
                 long roundTripNanos = voters.getRoundTripMicros(localVoter.getSite(), site) * 1000L;
-                window.recordDelay(
-                        runtime.getNowNanos() - batch.proposals.startNanos - roundTripNanos, Long.bitCount(indexes));
+                long delayNanos = runtime.getNowNanos() - batch.proposals.startNanos - roundTripNanos;
+                window.recordDelay(delayNanos, Long.bitCount(indexes));
+                majorityDelays.recordDelay(delayNanos, Long.bitCount(indexes));
             }
             if (batch.hasMajority(indexes) && !tryCommitProposals(batch, indexes) && batch.isOverdue) {
                 abandonProposals(batch, indexes);

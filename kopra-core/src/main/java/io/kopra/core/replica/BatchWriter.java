@@ -11,6 +11,7 @@ import io.kopra.core.proto.StorageStall;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.runtime.StageHistogram;
 import io.kopra.core.wire.FieldWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,6 +46,8 @@ public final class BatchWriter {
     private final ArrayDeque<Long> unsyncedSubmitNanos = new ArrayDeque<>();
     private final ArrayDeque<BatchEnd> redoWindow = new ArrayDeque<>();
     private final long redoWindowBytes;
+    private final StageHistogram syncDelays;
+    private final StageHistogram applyDelays;
 
     private WalBatch.Builder records = WalBatch.newBuilder();
     private final FieldWriter groupRecords = new FieldWriter();
@@ -81,6 +84,8 @@ public final class BatchWriter {
     public BatchWriter(NodeRuntime runtime, long lastSequence, long redoSequence) {
         this.runtime = runtime;
         this.redoSequence = redoSequence;
+        syncDelays = runtime.stages().getHistogram("wal_sync");
+        applyDelays = runtime.stages().getHistogram("store_apply");
         openSequence = lastSequence + 1;
         syncedSequence = lastSequence;
         writtenSequence = lastSequence;
@@ -326,14 +331,16 @@ public final class BatchWriter {
         long backlogBytes = batchHeapBytes + UNWRITTEN_REPLICA_BYTES * unwrittenReplicaCount + overlayBytes;
         overlayBytes = 0;
         unwrittenReplicaCount = 0;
-        writeProgressNanos = unwrittenBytes == 0 ? runtime.getNowNanos() : writeProgressNanos;
+        long submitNanos = runtime.getNowNanos();
+        writeProgressNanos = unwrittenBytes == 0 ? submitNanos : writeProgressNanos;
         unwrittenBytes += backlogBytes;
-        unsyncedSubmitNanos.add(runtime.getNowNanos());
+        unsyncedSubmitNanos.add(submitNanos);
         advanceRedoWindow(sequence, batchBytes, batchHeapBytes);
         advanceAgedSequence(sequence);
         runtime.events().countEvent(EventCounts.Event.WAL_BATCHES);
         Runnable onSynced = () -> {
             unsyncedSubmitNanos.remove();
+            syncDelays.recordDelay(runtime.getNowNanos() - submitNanos);
             syncedSequence = sequence;
             syncedVoteSequence = hasVotes ? sequence : syncedVoteSequence;
             updateSyncWatermark();
@@ -342,6 +349,7 @@ public final class BatchWriter {
         Runnable onWritten = () -> {
             unwrittenBytes -= backlogBytes;
             writeProgressNanos = runtime.getNowNanos();
+            applyDelays.recordDelay(writeProgressNanos - submitNanos);
             writtenSequence = sequence;
             afterWrite.forEach(Runnable::run);
         };

@@ -11,10 +11,13 @@ import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.IndexedSet;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.runtime.StageHistogram;
 import io.kopra.core.runtime.UsageShares;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The admitted calls of a node. It bounds their memory, and ends each one that times out or has no majority. */
 public final class CallTable {
@@ -29,6 +32,7 @@ public final class CallTable {
     private final Consumer<PendingCall> router;
     private final SlowRequests slowRequests = new SlowRequests();
     private final UsageShares shares = new UsageShares();
+    private final List<StageHistogram> writeHistograms;
     private final IndexedSet<PendingCall> calls = new IndexedSet<>();
     private List<PendingCall> blockedCalls = new ArrayList<>();
     private long byteCount;
@@ -41,6 +45,9 @@ public final class CallTable {
         this.topology = topology;
         this.replicas = replicas;
         this.router = router;
+        writeHistograms = Stream.of(CallStage.values())
+                .map(stage -> runtime.stages().getHistogram(stage.name().toLowerCase(Locale.ROOT)))
+                .toList();
     }
 
     public void admitCall(Call call, PendingCall.Origin origin, Consumer<Response> onResponse) {
@@ -107,6 +114,10 @@ public final class CallTable {
             return maxBytes + maxBytes / RESERVE_DIVISOR;
         }
         return call.hasDelivery() ? maxBytes / 4 * 3 : maxBytes;
+    }
+
+    List<StageHistogram> getWriteHistograms() {
+        return writeHistograms;
     }
 
     public SlowRequests getSlowRequests() {

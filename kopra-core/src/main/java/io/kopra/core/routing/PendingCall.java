@@ -8,6 +8,7 @@ import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.ClockEvidence;
 import io.kopra.core.runtime.IndexedSet;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +60,8 @@ public final class PendingCall extends IndexedSet.Element {
         this.requestId = call.getRequest().getRequestId();
         this.heapBytes = OVERHEAD_BYTES + call.getSerializedSize() + call.getExpansionBytes();
         this.isForSystemGroup = ShardRecords.isSystemGroup(call.getRequest().getGroupId());
-        this.timer = new StageTimer(table.getNowNanos());
+        this.timer = new StageTimer(
+                table.getNowNanos(), call.getRequest().hasCommit() ? table.getWriteHistograms() : List.of());
         this.origin = origin;
         this.onResponse = onResponse;
     }
@@ -127,6 +129,7 @@ public final class PendingCall extends IndexedSet.Element {
     public void sendResponse(Response response) {
         if (!isDone) {
             long nowNanos = table.getNowNanos();
+            timer.countStay(nowNanos);
             if (timer.getElapsedNanos(nowNanos) >= SlowRequests.MIN_NANOS
                     && !getRequest().hasWatch()) {
                 table.getSlowRequests().recordCall(call, response, timer, nowNanos);

@@ -13,6 +13,7 @@ public record NodeRuntime(
         Intervals intervals,
         Timers timers,
         EventCounts events,
+        StageHistograms stages,
         RequestIds requestIds) {
     public NodeRuntime(NodeSettings settings, Environment environment) {
         this(
@@ -21,6 +22,7 @@ public record NodeRuntime(
                 Intervals.fromTiming(settings.timing()),
                 new Timers(environment.clock()),
                 new EventCounts(),
+                new StageHistograms(),
                 new RequestIds(environment.random()));
     }
 

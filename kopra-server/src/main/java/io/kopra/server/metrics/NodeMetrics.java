@@ -1,7 +1,10 @@
 package io.kopra.server.metrics;
 
+import com.google.common.primitives.Longs;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.PeerStatus;
+import io.kopra.api.proto.StageDelays;
+import io.kopra.core.runtime.StageHistogram;
 import io.kopra.server.security.NodeTls;
 import io.kopra.storage.StorageStatistics;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -17,12 +20,17 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +63,7 @@ public final class NodeMetrics implements AutoCloseable {
                 .forEach(binder -> binder.bindTo(registry));
         registerStatusMeters();
         registerStorageMeters();
+        registry.getPrometheusRegistry().register(this::collectStageDelays);
         peerGauges = List.of(
                 createPeerGauge("suspected", peer -> toNumber(peer.getIsSuspected())),
                 createPeerGauge("relayed", peer -> toNumber(peer.getIsRelayed())),
@@ -101,6 +110,21 @@ public final class NodeMetrics implements AutoCloseable {
     public void close() {
         gcMetrics.close();
         registry.close();
+    }
+
+    private MetricSnapshot collectStageDelays() {
+        HistogramSnapshot.Builder histogram = HistogramSnapshot.builder().name("kopra_stage_delay_seconds");
+        for (StageDelays delays : monitor.getStatus().getStageDelaysList()) {
+            double[] bounds = IntStream.range(0, delays.getCountsCount())
+                    .mapToDouble(StageHistogram::getBoundSeconds)
+                    .toArray();
+            histogram.dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                    .labels(Labels.of("stage", delays.getStage()))
+                    .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, Longs.toArray(delays.getCountsList())))
+                    .sum(delays.getTotalMicros() / 1e6)
+                    .build());
+        }
+        return histogram.build();
     }
 
     private void registerStatusMeters() {

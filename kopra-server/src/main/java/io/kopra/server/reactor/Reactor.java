@@ -1,7 +1,9 @@
 package io.kopra.server.reactor;
 
+import io.kopra.api.proto.StageDelays;
 import io.kopra.client.transport.FlushPacer;
 import io.kopra.core.environment.Workers;
+import io.kopra.core.runtime.StageHistogram;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -44,6 +46,8 @@ public final class Reactor {
     private final FlushPacer pacer;
     private final Consumer<Throwable> failureHandler;
     private final WorkerPool workers;
+    private final StageHistogram iterationDelays = new StageHistogram("loop_iteration");
+    private final StageHistogram wakeupDelays = new StageHistogram("loop_wakeup");
     private final Thread thread;
     private final ManualIoEventLoop eventLoop;
 
@@ -156,6 +160,11 @@ public final class Reactor {
         return delayCount;
     }
 
+    /** Called on the loop. */
+    public List<StageDelays> listStageDelays() {
+        return List.of(iterationDelays.createSnapshot(), wakeupDelays.createSnapshot());
+    }
+
     public int getWorkerCount() {
         return workers.getThreadCount();
     }
@@ -219,6 +228,7 @@ public final class Reactor {
                 task.run();
             }
             iterationCount = Math.incrementExact(iterationCount);
+            iterationDelays.recordDelay(getNanos() - startNanos);
             if (wasDelayed) {
                 pacer.recordDelay(eventCount);
             }
@@ -311,6 +321,7 @@ public final class Reactor {
         for (long remainingNanos; !isStopped && (remainingNanos = endNanos - getNanos()) > 0; ) {
             LockSupport.parkNanos(this, remainingNanos);
         }
+        wakeupDelays.recordDelay(getNanos() - endNanos);
         return true;
     }
 

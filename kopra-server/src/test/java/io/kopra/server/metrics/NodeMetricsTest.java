@@ -1,0 +1,28 @@
+package io.kopra.server.metrics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.core.runtime.StageHistogram;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class NodeMetricsTest {
+    @Test
+    void exportsEachStageAsAHistogram() {
+        NodeMonitor monitor = new NodeMonitor();
+        try (NodeMetrics metrics = new NodeMetrics(monitor, Optional::empty, null)) {
+            StageHistogram histogram = new StageHistogram("wal_sync");
+            histogram.recordDelay(3_000_000, 2);
+            monitor.publishStatus(NodeStatus.newBuilder()
+                    .addStageDelays(histogram.createSnapshot())
+                    .build());
+
+            assertThat(metrics.scrapeMetrics())
+                    .contains(
+                            "kopra_stage_delay_seconds_bucket{stage=\"wal_sync\",le=\"0.002\"} 0",
+                            "kopra_stage_delay_seconds_bucket{stage=\"wal_sync\",le=\"0.004\"} 2",
+                            "kopra_stage_delay_seconds_sum{stage=\"wal_sync\"} 0.006");
+        }
+    }
+}

@@ -141,6 +141,7 @@ public final class BenchRunner {
                 totals.homeOverheads(),
                 totals.errors(),
                 phase.computeCpuUsage(),
+                phase.getStages(),
                 findings.createVerification(),
                 workload.getDeliveredCount(),
                 workload.getBytesPerWatch(),

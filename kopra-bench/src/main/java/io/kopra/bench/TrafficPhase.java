@@ -9,6 +9,7 @@ import io.kopra.bench.measure.RoundTrips;
 import io.kopra.bench.measure.Topology;
 import io.kopra.bench.report.CpuUsage;
 import io.kopra.bench.report.OutageReport;
+import io.kopra.bench.report.StageSummary;
 import io.kopra.bench.report.TimelineSecond;
 import io.kopra.bench.workload.RunContext;
 import io.kopra.bench.workload.Traffic;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -44,6 +46,7 @@ final class TrafficPhase {
     private long transactionCount;
     private long commitCount;
     private long generatorCpuNanos;
+    private Map<String, StageSummary> stages = Map.of();
 
     TrafficPhase(
             RunContext context,
@@ -92,8 +95,10 @@ final class TrafficPhase {
         long seed = new SplittableRandom(options.seed).nextLong() + options.generatorIndex;
         arrivals.startThreads(threadCount, ratePerSecond, new SplittableRandom(seed));
         int second = -options.warmupSeconds;
+        ClusterSnapshot firstSnapshot = context.monitor().getSnapshot();
         try {
             while (second < options.durationSeconds && !isStopRequested.getAsBoolean()) {
+                firstSnapshot = second == 0 ? context.monitor().getSnapshot() : firstSnapshot;
                 runSecond(second++);
             }
         } finally {
@@ -101,6 +106,8 @@ final class TrafficPhase {
         }
         // The CPU time at the end is interpolated from a later status.
         context.monitor().pollNow();
+        stages = StageSummary.summarizeStages(
+                firstSnapshot.statuses(), context.monitor().getSnapshot().statuses());
         if (outage != null) {
             outage.close();
         }
@@ -121,6 +128,10 @@ final class TrafficPhase {
 
     List<TimelineSecond> getTimeline() {
         return timeline;
+    }
+
+    Map<String, StageSummary> getStages() {
+        return stages;
     }
 
     CpuUsage computeCpuUsage() {

@@ -41,6 +41,7 @@ public record BenchResult(
         Map<String, LatencySummary> homeOverheads,
         Map<String, Long> errors,
         CpuUsage cpu,
+        Map<String, StageSummary> stages,
         Verification verification,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long deliveredCount,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long bytesPerWatch,

@@ -46,6 +46,7 @@ public final class ResultMerger {
                         cpu.nodeCores(),
                         cpu.incompleteNodes(),
                         sumDoubles(parts, part -> part.cpu().generatorCores())),
+                first.stages(),
                 mergeVerifications(mapItems(parts, BenchResult::verification)),
                 null,
                 null,

@@ -55,6 +55,7 @@ public final class ResultText {
             report.appendTable("Operation", result.operations());
             report.appendTable("Client site", result.sites());
             report.appendTable("Home overhead", result.homeOverheads());
+            report.appendStages(result.stages());
             report.appendText("%n");
             report.appendWorkloadFigures(result);
         }
@@ -89,6 +90,22 @@ public final class ResultText {
                     "CPU time is incomplete for %s%n",
                     String.join(", ", result.cpu().incompleteNodes()));
         }
+    }
+
+    private void appendStages(Map<String, StageSummary> stages) {
+        appendText(
+                "%n%-19s %10s %9s %9s %9s %9s %9s  %s%n",
+                "Stage in the nodes", "Count", "Mean ms", "> 4 ms", "> 8 ms", "> 16 ms", "> 64 ms", "Slowest");
+        stages.forEach((name, stage) -> appendText(
+                "%-19s %,10d %9.2f %8.2f%% %8.2f%% %8.2f%% %8.2f%%  %s%n",
+                name,
+                stage.count(),
+                stage.meanMs(),
+                100.0 * stage.over4MsCount() / stage.count(),
+                100.0 * stage.over8MsCount() / stage.count(),
+                100.0 * stage.over16MsCount() / stage.count(),
+                100.0 * stage.over64MsCount() / stage.count(),
+                stage.slowestNode()));
     }
 
     private void appendTable(String heading, Map<String, LatencySummary> summaries) {

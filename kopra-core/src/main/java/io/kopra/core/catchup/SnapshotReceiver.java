@@ -1,10 +1,12 @@
 package io.kopra.core.catchup;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.Limits;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Learner;
@@ -53,15 +55,19 @@ public final class SnapshotReceiver {
 
     private record ReceivedChunk(SnapshotChunk message, TransferChunk records) {}
 
+    private record BufferedEntry(ByteString effects, long previousHistoryId) {}
+
     private static final class Transfer {
         final long id;
-        /** The effects of the positions after {@link #position}. */
-        final List<ByteString> bufferedEffects = new ArrayList<>();
+        /** The entries after {@link #position}. */
+        final List<BufferedEntry> bufferedEntries = new ArrayList<>();
 
         long bufferedBytes;
         ByteString nextKey = ByteString.EMPTY;
         /** The position to which the rows below {@link #nextKey} have been brought. */
         long position;
+        /** The history id of {@link #position}, or {@link HistoryIds#NONE} if it is unknown. */
+        long historyId;
         /** A chunk that is ahead of this replica's commit position. */
         @Nullable
         ReceivedChunk waitingChunk;
@@ -132,9 +138,10 @@ public final class SnapshotReceiver {
     }
 
     void startTransfer(Replica replica) {
-        if (findTransfer(replica) == null && replica.needsRows()) {
+        if (findTransfer(replica) == null && replica.needsRows() && !replica.hasRejectedRows()) {
             Transfer transfer =
                     new Transfer(runtime.requestIds().allocateId(), replica.getCommitPosition(), runtime.getNowNanos());
+            transfer.historyId = replica.createHistoryPoint().getHistoryId();
             transfers.putState(replica, transfer);
             requestChunk(replica, transfer);
         }
@@ -143,14 +150,14 @@ public final class SnapshotReceiver {
     private void bufferEntry(Replica replica, Entry entry) {
         Transfer transfer = replica.hasRows() ? null : transfers.findState(replica);
         if (transfer != null && bufferedBytes < runtime.settings().capacity().getTransferBytes()) {
-            transfer.bufferedEffects.add(entry.getEffects());
+            transfer.bufferedEntries.add(new BufferedEntry(entry.getEffects(), entry.getPreviousHistoryId()));
             long byteCount = (long) entry.getEffects().size() + Limits.ROW_OVERHEAD_BYTES;
             transfer.bufferedBytes += byteCount;
             bufferedBytes += byteCount;
         }
     }
 
-    /** Returns the group's transfer, after dropping it if the rows are not needed or an entry has been missed. */
+    /** Returns the group's transfer, after dropping it if the rows are not needed, or an entry has been missed or does not follow them. */
     private @Nullable Transfer findTransfer(Replica replica) {
         Transfer transfer = transfers.findState(replica);
         if (transfer == null) {
@@ -158,7 +165,8 @@ public final class SnapshotReceiver {
         }
         if (replica.needsRows()
                 && localVoter.findVoters(replica) != null
-                && transfer.position + transfer.bufferedEffects.size() == replica.getCommitPosition()) {
+                && transfer.position + transfer.bufferedEntries.size() == replica.getCommitPosition()
+                && !conflictsWithLog(replica, transfer, transfer.position, transfer.historyId)) {
             return transfer;
         }
         removeTransfer(replica, transfer);
@@ -168,9 +176,26 @@ public final class SnapshotReceiver {
         return null;
     }
 
+    /** Returns whether rows with {@code historyId} at {@code position}, which the transfer has reached, are from another side of a fork. */
+    private static boolean conflictsWithLog(Replica replica, Transfer transfer, long position, long historyId) {
+        List<BufferedEntry> entries = transfer.bufferedEntries;
+        int nextIndex = (int) (position - transfer.position);
+        long loggedId = transfer.historyId;
+        if (nextIndex < entries.size()) {
+            loggedId = entries.get(nextIndex).previousHistoryId();
+        } else if (!entries.isEmpty()) {
+            loggedId = HistoryChain.getHistoryId(position, replica.getState());
+        }
+        return replica.checksForks() && HistoryChain.areDifferent(loggedId, historyId);
+    }
+
     /** Deletes what a transfer may have stored at a site that is no longer full, also before a restart. */
     public void dropPartialRows(Replica replica) {
-        if (!replica.hasRows() && !replica.needsRows() && isVoting(replica) && findTransfer(replica) == null) {
+        if (!replica.hasRows()
+                && !replica.needsRows()
+                && !replica.hasRejectedRows()
+                && isVoting(replica)
+                && findTransfer(replica) == null) {
             replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
         }
     }
@@ -189,7 +214,7 @@ public final class SnapshotReceiver {
                 removeTransfer(replica, transfer);
                 replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
             }
-        } else if (replica.needsRows() && replica.countUnwrittenEffects() == 0) {
+        } else if (replica.needsRows() && !replica.hasRejectedRows() && replica.countUnwrittenEffects() == 0) {
             ByteString groupKey = replica.getGroupKey();
             replica.addPin();
             runtime.queryStore(snapshot -> hasStoredRow(snapshot, groupKey), hasRow -> {
@@ -352,9 +377,19 @@ public final class SnapshotReceiver {
             return;
         }
         SnapshotChunk chunk = received.message();
+        long chunkHistoryId = HistoryChain.getHistoryId(chunk.getPosition(), chunk.getState());
+        if (conflictsWithLog(replica, transfer, chunk.getPosition(), chunkHistoryId)) {
+            removeTransfer(replica, transfer);
+            replicaLog.reportForkSuspicion(replica);
+            return;
+        }
         replicaLog.logTransfer(received.records(), _ -> replica);
-        GroupRecord.Builder record = GroupRecord.newBuilder().addAllSnapshotEffects(transfer.bufferedEffects);
-        transfer.bufferedEffects.clear();
+        GroupRecord.Builder record = GroupRecord.newBuilder();
+        transfer.bufferedEntries.forEach(entry -> record.addSnapshotEffects(entry.effects()));
+        transfer.historyId = transfer.bufferedEntries.isEmpty()
+                ? chunkHistoryId
+                : HistoryChain.getHistoryId(replica.getCommitPosition(), replica.getState());
+        transfer.bufferedEntries.clear();
         bufferedBytes -= transfer.bufferedBytes;
         transfer.bufferedBytes = 0;
         transfer.hasLargeRow = false;

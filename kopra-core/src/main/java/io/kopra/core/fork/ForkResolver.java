@@ -1,7 +1,6 @@
 package io.kopra.core.fork;
 
 import io.kopra.api.HistoryIds;
-import io.kopra.api.proto.SavedCopy;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.HistoryPoints;
 import io.kopra.core.model.SiteSets;
@@ -87,7 +86,7 @@ public final class ForkResolver {
 
     /** Returns whether the other roles may handle {@code message}, which is from the voter of {@code site}. */
     public boolean admitMessage(Replica replica, int site, ReplicaMessage message) {
-        if (saver.isSaving(replica, SavedCopy.Cause.FORK)) {
+        if (saver.isSavingFork(replica)) {
             return false;
         }
         Conflict conflict = conflicts.findState(replica);
@@ -227,8 +226,10 @@ public final class ForkResolver {
             }
             return isUnchanged;
         };
-        // After a refusal, the next probe gets another rejection.
-        var _ = saver.tryStartSave(replica, SavedCopy.Cause.FORK, discarder);
+        // Otherwise the next probe gets another rejection.
+        if (saver.canStartSave(replica)) {
+            saver.startForkSave(replica, discarder);
+        }
     }
 
     private void resetLog(Replica replica, int keptSite, ForkRejection rejection) {

@@ -1,23 +1,38 @@
 package io.kopra.core.fork;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import io.kopra.api.proto.Join;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.Ballots;
+import io.kopra.core.model.HistoryPoints;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
+import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.SavedCopyRecord;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.runtime.NodeRuntime;
-import java.util.HashMap;
+import io.kopra.core.wire.Accept;
+import io.kopra.core.wire.Accepted;
+import io.kopra.core.wire.Applied;
+import io.kopra.core.wire.Committed;
+import io.kopra.core.wire.ControlMessage;
+import io.kopra.core.wire.ReplicaMessage;
+import io.kopra.core.wire.StableNotice;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
  * Saves the uncommitted entries that another ballot overwrites after this node has restarted or regained a majority. Normally no majority
  * has accepted them. But if a voter was rolled back meanwhile, their leader may have acknowledged them, and this tail may be the last copy.
+ *
+ * <p>It also saves the rows and committed entries that give way to a longer log whose history id at their position is unknown, while
+ * a site that may have voted for them is silent or was just rebuilt.
  *
  * <p>A rolled-back voter stops at the first frame that shows its loss, and is then rebuilt. So a copy is deleted once all
  * members of its shard answer, and reported if one of them is rebuilt instead.
@@ -32,8 +47,8 @@ public final class OverwrittenEntries {
     private final ReplicaSaver saver;
     private final SavedCopies copies;
 
-    /** By shard, the end of the window after its latest rebuild. */
-    private final Map<Integer, Long> rebuildWindowEndNanos = new HashMap<>();
+    /** By shard and site, the end of the window after the latest rebuild of that voter. */
+    private final Table<Integer, Integer, Long> rebuildWindowEndNanos = HashBasedTable.create();
 
     /** The copies whose shards had only responsive members at the previous review. */
     private Set<Long> confirmedCopyIds = Set.of();
@@ -54,6 +69,7 @@ public final class OverwrittenEntries {
         nextReviewNanos = runtime.getNowNanos();
         reconnectionWindowEndNanos = localVoter.incarnation() > 1 ? computeWindowEndNanos() : runtime.getNowNanos();
         replicaLog.setOverwriteListener(this::saveEntries);
+        replicaLog.setSkipListener(this::saveBeforeSkip);
     }
 
     private void saveEntries(Replica replica, long firstPosition) {
@@ -64,8 +80,65 @@ public final class OverwrittenEntries {
         }
     }
 
-    public void runTick() {
+    /** If an outage began with the next entry, {@link HistoryPoints} has compared that entry's base. That is the usual case. */
+    private void saveBeforeSkip(Replica replica, GroupState laterState) {
+        if (!laterState.getOutagePositionsList().contains(replica.getCommitPosition() + 1)) {
+            saveIfVoterIsSuspect(replica);
+        }
+    }
 
+    /** Called before {@code message} is handled. Its sender has compared the ids only if it is at the same position. */
+    public void saveBeforeTrim(Replica replica, ReplicaMessage message) {
+        if (replica.hasRows() || replica.getStablePosition() == replica.getCommitPosition()) {
+            return;
+        }
+        long commitPosition = replica.getCommitPosition();
+        long unverifiedPosition = switch (message) {
+            case Applied applied -> applied.position() == commitPosition ? 0 : applied.stablePosition();
+            case StableNotice notice ->
+                notice.stablePosition() == commitPosition
+                                || (notice.held() != null
+                                        && Ballots.isSame(notice.held().getBallot(), replica.getAcceptedBallot()))
+                        ? 0
+                        : notice.stablePosition();
+            case Accept accept ->
+                accept.entries().isEmpty()
+                                && accept.firstPosition() <= commitPosition
+                                && !Ballots.isSame(accept.ballot(), replica.getAcceptedBallot())
+                        ? accept.stablePosition()
+                        : 0;
+            case Accepted _, Committed _, ControlMessage _ -> 0;
+        };
+        if (unverifiedPosition > replica.getStablePosition() && replica.checksForks()) {
+            saveIfVoterIsSuspect(replica);
+        }
+    }
+
+    private void saveIfVoterIsSuspect(Replica replica) {
+        VoterSet voters = topology.findVoters(replica.getShard());
+        // A recovery or a forced start discards entries by design.
+        long generation = ShardRecords.getGeneration(topology.getShardMap().getShards(replica.getShard()));
+        if (voters == null
+                || runtime.getNowNanos() >= reconnectionWindowEndNanos
+                || replica.getState().getShardGeneration() != generation) {
+            return;
+        }
+        // A new peer counts as responsive before its first reply, which a rolled-back one never sends.
+        int intactSites = voters.selectMemberSites(peer -> peer.isKnownResponsive() && peer.getRoundTripMicros() > 0)
+                & ~findRebuiltSites(replica.getShard());
+        if (SiteSets.countSites(intactSites | replica.getState().getAbsentSites()) < voters.getSiteCount()) {
+            saver.saveInBackground(replica);
+        }
+    }
+
+    private int findRebuiltSites(int shard) {
+        return rebuildWindowEndNanos.row(shard).entrySet().stream()
+                .filter(entry -> runtime.getNowNanos() < entry.getValue())
+                .mapToInt(entry -> SiteSets.of(entry.getKey()))
+                .sum();
+    }
+
+    public void runTick() {
         if (inspectedMapVersion != topology.getShardMap().getVersion()) {
             inspectedMapVersion = topology.getShardMap().getVersion();
             rebuildingShards = topology.listRebuildingShards();
@@ -74,7 +147,11 @@ public final class OverwrittenEntries {
         if (!voterSets.stream().allMatch(VoterSet::hasResponsiveMajority)) {
             reconnectionWindowEndNanos = computeWindowEndNanos();
         }
-        rebuildingShards.forEach(shard -> rebuildWindowEndNanos.put(shard, computeWindowEndNanos()));
+        for (int shard : rebuildingShards) {
+            for (Join join : topology.getShardMap().getShards(shard).getJoinsList()) {
+                rebuildWindowEndNanos.put(shard, join.getSite(), computeWindowEndNanos());
+            }
+        }
         if (runtime.getNowNanos() >= nextReviewNanos) {
             nextReviewNanos = runtime.getNowNanos() + runtime.intervals().leaseNanos();
             reviewCopies();
@@ -86,7 +163,7 @@ public final class OverwrittenEntries {
         confirmedCopyIds = new HashSet<>();
         for (SavedCopyRecord record : copies.listRecords(SavedCopyRecord.Stage.UNCONFIRMED)) {
             int shard = topology.computeShard(record.getCopy().getGroupId());
-            if (runtime.getNowNanos() < rebuildWindowEndNanos.getOrDefault(shard, Long.MIN_VALUE)) {
+            if (findRebuiltSites(shard) != 0) {
                 copies.saveRecord(record.toBuilder()
                         .setStage(SavedCopyRecord.Stage.REPORTED)
                         .build());

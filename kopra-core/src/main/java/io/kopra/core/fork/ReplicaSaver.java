@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a replica to {@link SavedCopies}, a page at a time: its rows, or a witness's retained entries, and then its tail. */
@@ -29,12 +30,18 @@ public final class ReplicaSaver {
     /** Each save has one page on the heap. */
     private static final int MAX_SAVES = 8;
 
+    /** Each holds a snapshot of the store, and its replica's entries that were on the heap. */
+    private static final int MAX_BACKGROUND_SAVES = 16_384;
+
     private final NodeRuntime runtime;
     private final LocalVoter localVoter;
     private final BatchWriter batches;
     private final ReplicaCache replicas;
     private final SavedCopies copies;
     private final ActiveGroups<Save> saves = new ActiveGroups<>();
+
+    /** Only the first one runs. */
+    private final ArrayDeque<Save> backgroundSaves = new ArrayDeque<>();
 
     public ReplicaSaver(
             NodeRuntime runtime,
@@ -49,30 +56,70 @@ public final class ReplicaSaver {
         this.copies = copies;
     }
 
-    boolean isSaving(Replica replica, SavedCopy.Cause cause) {
+    boolean isSavingFork(Replica replica) {
         Save save = saves.findState(replica);
-        return save != null && save.record.getCopy().getCause() == cause;
+        return save != null && save.record.getCopy().getCause() == SavedCopy.Cause.FORK;
+    }
+
+    /** Returns false if the replica is already being saved, too many are, or the disk is full. */
+    boolean canStartSave(Replica replica) {
+        return saves.findState(replica) == null && saves.getGroupCount() < MAX_SAVES && !runtime.isDiskFull();
+    }
+
+    /** Like {@link #startSave}, for the rejected side of a fork. */
+    void startForkSave(Replica replica, BooleanSupplier discarder) {
+        startSave(replica, copies.startCopy(replica, SavedCopy.Cause.FORK, replica.getLastPosition()), discarder);
     }
 
     /**
-     * Starts to save the replica as it is now. Returns false if it is already being saved, too many are, or the disk is full.
+     * Starts to save the replica as it is now, or only its rejected rows if {@code record} has their state. Requires {@link #canStartSave}.
      *
      * @param discarder runs after the last page, unless the disk has become full or the shard has moved. It returns whether
      *     it has discarded the replica's data. If not, the copy is deleted.
      */
-    public boolean tryStartSave(Replica replica, SavedCopy.Cause cause, BooleanSupplier discarder) {
-        if (saves.findState(replica) != null || saves.getGroupCount() >= MAX_SAVES || runtime.isDiskFull()) {
-            return false;
-        }
-        Save save = new Save(replica, cause, discarder);
+    void startSave(Replica replica, SavedCopyRecord.Builder record, BooleanSupplier discarder) {
+        Save save = new Save(
+                replica,
+                record,
+                isComplete ->
+                        finishCopy(record, isComplete && discarder.getAsBoolean(), SavedCopyRecord.Stage.REPORTED));
         saves.putState(replica, save);
         batches.runAfterWrite(save::saveNextPage);
-        return true;
+    }
+
+    /**
+     * Saves the replica as it is now, as an {@code UNCONFIRMED} copy, while the caller discards its data. No vote waits for the
+     * copy, so a crash or a full disk loses an incomplete one.
+     */
+    void saveInBackground(Replica replica) {
+        if (backgroundSaves.size() >= MAX_BACKGROUND_SAVES) {
+            return;
+        }
+        SavedCopyRecord.Builder record =
+                copies.startCopy(replica, SavedCopy.Cause.UNVERIFIED_HISTORY, replica.getLastPosition());
+        backgroundSaves.add(new Save(replica, record, isComplete -> {
+            finishCopy(record, isComplete, SavedCopyRecord.Stage.UNCONFIRMED);
+            backgroundSaves.remove();
+            if (!backgroundSaves.isEmpty()) {
+                batches.runAfterWrite(backgroundSaves.element()::saveNextPage);
+            }
+        }));
+        if (backgroundSaves.size() == 1) {
+            batches.runAfterWrite(backgroundSaves.element()::saveNextPage);
+        }
+    }
+
+    private void finishCopy(SavedCopyRecord.Builder record, boolean isKept, SavedCopyRecord.Stage stage) {
+        if (isKept && record.getCopy().getPageCount() > 0) {
+            copies.saveRecord(record.setStage(stage).clearRejectedState().build());
+        } else {
+            copies.deleteCopy(record.build());
+        }
     }
 
     private final class Save {
         private final Replica replica;
-        private final BooleanSupplier discarder;
+        private final Consumer<Boolean> onFinished;
         private final SavedCopyRecord.Builder record;
         private final GroupState state;
         private final long commitPosition;
@@ -83,24 +130,26 @@ public final class ReplicaSaver {
         private final ArrayDeque<Entry> heapEntries;
         private long nextPosition;
 
-        Save(Replica replica, SavedCopy.Cause cause, BooleanSupplier discarder) {
+        Save(Replica replica, SavedCopyRecord.Builder record, Consumer<Boolean> onFinished) {
             this.replica = replica;
-            this.discarder = discarder;
-            record = copies.startCopy(replica, cause);
-            record.getCopyBuilder().setHasAllRows(replica.hasRows());
-            state = replica.getState();
-            commitPosition = replica.getCommitPosition();
-            rowScan = replica.hasRows()
+            this.record = record;
+            this.onFinished = onFinished;
+            boolean isRejected = record.hasRejectedState();
+            record.getCopyBuilder().setHasAllRows(replica.hasRows() || isRejected);
+            state = isRejected ? record.getRejectedState().getState() : replica.getState();
+            commitPosition = isRejected ? record.getRejectedState().getPosition() : replica.getCommitPosition();
+            rowScan = record.getCopy().getHasAllRows()
                     ? new RowScan(runtime.environment().workers(), replicas.openRowView(replica))
                     : null;
             storedEntries = replica.getStoredEntries();
-            nextPosition = (replica.hasRows() ? commitPosition : replica.getStablePosition()) + 1;
+            long omittedPosition = replica.hasRows() ? commitPosition : replica.getStablePosition();
+            nextPosition = (isRejected ? replica.getLastPosition() : omittedPosition) + 1;
             firstHeapPosition = Math.max(nextPosition, replica.getFirstHeapPosition());
             heapEntries = new ArrayDeque<>(replica.copyEntriesFrom(firstHeapPosition));
         }
 
         void saveNextPage() {
-            if (runtime.isDiskFull() || localVoter.findVoters(replica) == null) {
+            if (runtime.isDiskFull() || localVoter.topology().findVoters(replica.getShard()) == null) {
                 finishSave(false);
             } else if (rowScan != null && rowScan.hasNextPage()) {
                 rowScan.readPage(this::convertRows, entry -> addPage(commitPosition, List.of(entry)));
@@ -115,7 +164,7 @@ public final class ReplicaSaver {
             } else if (!heapEntries.isEmpty()) {
                 addEntries(pollPage(heapEntries));
             } else {
-                finishSave(discarder.getAsBoolean());
+                finishSave(true);
             }
         }
 
@@ -138,24 +187,22 @@ public final class ReplicaSaver {
             batches.runAfterWrite(this::saveNextPage);
         }
 
-        private void finishSave(boolean isDiscarded) {
-            saves.removeState(replica);
+        private void finishSave(boolean isComplete) {
+            if (equals(saves.findState(replica))) {
+                saves.removeState(replica);
+            }
             snapshot.close();
             if (rowScan != null) {
                 rowScan.close();
             }
-            if (isDiscarded && record.getCopy().getPageCount() > 0) {
-                copies.saveRecord(
-                        record.setStage(SavedCopyRecord.Stage.REPORTED).build());
-            } else {
-                copies.deleteCopy(record.build());
-            }
+            onFinished.accept(isComplete);
         }
     }
 
     /** Saves the tail from {@code firstPosition} on in the open batch, as an {@code UNCONFIRMED} copy. */
     void saveTail(Replica replica, long firstPosition) {
-        SavedCopyRecord.Builder record = copies.startCopy(replica, SavedCopy.Cause.OVERWRITTEN_ENTRIES)
+        SavedCopyRecord.Builder record = copies.startCopy(
+                        replica, SavedCopy.Cause.OVERWRITTEN_ENTRIES, replica.getLastPosition())
                 .setStage(SavedCopyRecord.Stage.UNCONFIRMED);
         ArrayDeque<Entry> entries = new ArrayDeque<>(replica.copyEntriesFrom(firstPosition));
         while (!entries.isEmpty()) {

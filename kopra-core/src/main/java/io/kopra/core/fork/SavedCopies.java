@@ -83,20 +83,23 @@ public final class SavedCopies {
         return records;
     }
 
-    /** Returns the record of an incomplete copy that ends at the last position of {@code replica}. */
-    SavedCopyRecord.Builder startCopy(Replica replica, SavedCopy.Cause cause) {
-        GroupState state = replica.getStateAt(replica.getLastPosition());
+    /** Returns the record of an incomplete copy that ends at {@code logPosition}, which is the commit position or in the tail. */
+    SavedCopyRecord.Builder startCopy(Replica replica, SavedCopy.Cause cause, long logPosition) {
+        GroupState state = replica.getStateAt(logPosition);
         SavedCopyRecord.Builder record = SavedCopyRecord.newBuilder()
                 .setDeletionPosition(replica.getState().getLastDeletion().getPosition());
         record.getCopyBuilder()
-                .setCopyId(runtime.environment().random().nextLong(1, Long.MAX_VALUE))
+                .setCopyId(drawCopyId())
                 .setGroupId(replica.getGroupId())
                 .setCause(cause)
-                .setPosition(ClientPositions.computePosition(
-                        replica.getLastPosition(), localVoter.getShardOffset(replica), state))
-                .setHistoryId(HiddenEntries.getVisibleHistoryId(replica.getLastPosition(), state))
+                .setPosition(ClientPositions.computePosition(logPosition, localVoter.getShardOffset(replica), state))
+                .setHistoryId(HiddenEntries.getVisibleHistoryId(logPosition, state))
                 .setSavedMillis(runtime.environment().clock().getWallMillis());
         return record;
+    }
+
+    long drawCopyId() {
+        return runtime.environment().random().nextLong(1, Long.MAX_VALUE);
     }
 
     void addPage(SavedCopyRecord.Builder record, SavedPage page) {
@@ -206,14 +209,16 @@ public final class SavedCopies {
     /** Returns why the copies prevent an erasure, or null. No deletion reaches their pages. */
     public @Nullable String describeErasureBlocker() {
         return Stream.concat(reportedRecords.values().stream(), unreportedRecords.values().stream())
-                .filter(record -> record.getCopy().getPageCount() > 0)
+                .filter(record -> record.getCopy().getPageCount() > 0 || record.hasRejectedState())
                 .findFirst()
                 .map(record -> "The node has saved discarded rows of group %s, %s"
                         .formatted(
                                 record.getCopy().getGroupId(),
                                 record.getStage() == SavedCopyRecord.Stage.REPORTED
                                         ? "which `kopra fork acknowledge` deletes"
-                                        : "and has not yet decided whether they are from a fork"))
+                                        : record.hasRejectedState()
+                                                ? "and needs free disk space to finish that"
+                                                : "and has not yet decided whether they are from a fork"))
                 .orElse(null);
     }
 

@@ -53,6 +53,11 @@ public final class HistoryChain {
         return convertToId(mixValue(mixValue(RECOVERY_SEED, rowsId), logPosition));
     }
 
+    /** Returns whether two ids differ, and neither is {@link HistoryIds#NONE}. */
+    public static boolean areDifferent(long leftId, long rightId) {
+        return leftId != rightId && leftId != HistoryIds.NONE && rightId != HistoryIds.NONE;
+    }
+
     /** Checks that {@code entries} continue the history {@code previousId}, each from the one before it. */
     public static void checkEntries(String groupId, long previousId, List<Entry> entries) {
         long expectedId = previousId;

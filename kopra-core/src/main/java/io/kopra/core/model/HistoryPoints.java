@@ -34,9 +34,27 @@ public final class HistoryPoints {
             while (builder.getOutagePositionsCount() <= site) {
                 builder.addOutagePositions(0);
             }
-            builder.setOutagePositions(site, position);
+            builder.setOutagePositions(site, position)
+                    .setOutageBaseId((int) HistoryChain.getHistoryId(position - 1, state));
         }
         return builder.build();
+    }
+
+    /**
+     * Returns the state with which a recovery installs older rows at {@code position}. Other members have decided by the placement of
+     * {@code lostState} whether they hold rows, and would take other outages than its own for a fork.
+     */
+    public static GroupState createRecoveredState(
+            long rowsPosition, GroupState rowsState, long position, GroupState lostState) {
+        return rowsState.toBuilder()
+                .setHistoryId(
+                        HistoryChain.computeRecoveredId(HistoryChain.getHistoryId(rowsPosition, rowsState), position))
+                .setPlacement(lostState.getPlacement())
+                .setAbsentSites(lostState.getAbsentSites())
+                .clearOutagePositions()
+                .addAllOutagePositions(lostState.getOutagePositionsList())
+                .setOutageBaseId(lostState.getOutageBaseId())
+                .build();
     }
 
     /** Returns whether a replica's state is that of its commit position. After a skip it may be of a later one. */
@@ -64,7 +82,8 @@ public final class HistoryPoints {
                 .setPosition(position)
                 .setHistoryId(HistoryChain.getHistoryId(position, state))
                 .setAbsentSites(state.getAbsentSites())
-                .addAllOutagePositions(state.getOutagePositionsList());
+                .addAllOutagePositions(state.getOutagePositionsList())
+                .setOutageBaseId(state.getOutageBaseId());
     }
 
     public static boolean areInConflict(HistoryPoint left, HistoryPoint right) {
@@ -80,13 +99,18 @@ public final class HistoryPoints {
             return earlier.getHistoryId() != later.getHistoryId();
         }
         int siteCount = Math.max(earlier.getOutagePositionsCount(), later.getOutagePositionsCount());
+        long latestOutagePosition = 0;
         for (int site = 0; site < siteCount; site++) {
             long outagePosition = getOutagePosition(later, site);
+            latestOutagePosition = Math.max(latestOutagePosition, outagePosition);
             if (outagePosition <= earlier.getPosition() && outagePosition != getOutagePosition(earlier, site)) {
                 return true;
             }
         }
-        return false;
+        // A recovered state may have taken an outage after its own position from the lost state.
+        return latestOutagePosition == earlier.getPosition() + 1
+                && later.getOutageBaseId() != earlier.getOutageBaseId()
+                && later.getOutageBaseId() != (int) earlier.getHistoryId();
     }
 
     private static long getOutagePosition(HistoryPoint point, int site) {

@@ -38,6 +38,7 @@ import io.kopra.core.erasure.ErasureResponder;
 import io.kopra.core.erasure.ErasureSweeper;
 import io.kopra.core.fork.ForkResolver;
 import io.kopra.core.fork.OverwrittenEntries;
+import io.kopra.core.fork.RejectedRows;
 import io.kopra.core.fork.ReplicaSaver;
 import io.kopra.core.fork.SavedCopies;
 import io.kopra.core.model.SiteSets;
@@ -115,6 +116,7 @@ final class Roles {
     final Scrubber scrubber;
     private final ValueIndexer valueIndexer;
     final SavedCopies savedCopies;
+    private final RejectedRows rejectedRows;
     private final ForkResolver forkResolver;
     private final OverwrittenEntries overwrittenEntries;
     final ErasureBarrier erasureBarrier;
@@ -269,6 +271,7 @@ final class Roles {
         valueIndexer = new ValueIndexer(runtime, localVoter, replicas, this::submitCall);
         savedCopies = new SavedCopies(runtime, localVoter, batches, replicas);
         ReplicaSaver saver = new ReplicaSaver(runtime, localVoter, batches, replicas, savedCopies);
+        rejectedRows = new RejectedRows(runtime, replicas, replicaLog, saver, savedCopies, this::submitCall);
         scrubber = new Scrubber(
                 runtime,
                 topology,
@@ -278,7 +281,7 @@ final class Roles {
                 groupMessenger,
                 batches,
                 replicas,
-                new ChecksumResponder(runtime, groupMessenger, replicas, replicaLog, learner, saver),
+                new ChecksumResponder(runtime, groupMessenger, replicas, replicaLog, learner, rejectedRows),
                 new UploadCollector(runtime, localVoter, replicas, valueIndexer, this::submitCall));
         forkResolver = new ForkResolver(runtime, groupMessenger, replicaLog, learner, saver, scrubber::recordFork);
         overwrittenEntries = new OverwrittenEntries(runtime, localVoter, replicaLog, saver, savedCopies);
@@ -363,6 +366,7 @@ final class Roles {
         if (!forkResolver.admitMessage(replica, site, message)) {
             return;
         }
+        overwrittenEntries.saveBeforeTrim(replica, message);
         switch (message) {
             case Accept accept -> acceptor.handleAccept(replica, accept);
             case Accepted accepted -> {
@@ -517,6 +521,7 @@ final class Roles {
         backgroundRepair.resumeWork();
         forkResolver.runTick();
         overwrittenEntries.runTick();
+        rejectedRows.runTick();
         savedCopies.runTick();
         scrubber.runTick();
         erasureBarrier.runTick();

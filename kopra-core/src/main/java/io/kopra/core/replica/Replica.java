@@ -71,6 +71,7 @@ public final class Replica {
     long stablePosition;
     GroupState state = GroupState.getDefaultInstance();
     boolean hasRows = true;
+    boolean hasRejectedRows;
 
     /** The replica has needed rows since it last dropped or installed any, so the store may have chunks of a snapshot. */
     private boolean mayHavePartialRows;
@@ -202,6 +203,14 @@ public final class Replica {
         return endsLog && position <= lastPosition ? position : 0;
     }
 
+    /** Returns whether {@code record} discards rows or committed entries for a log that is not known to include them. */
+    boolean skipsWithoutProof(GroupRecord record) {
+        return record.hasSkip()
+                && commitPosition > 0
+                && (hasRows ? record.getDropsRows() : stablePosition < commitPosition)
+                && !(isTailKnownThroughSkip(record) && !hasConflictingTail());
+    }
+
     private boolean isTailKnownThroughSkip(GroupRecord record) {
         Skip skip = record.getSkip();
         long skippedId = record.getLearnedEntriesCount() > 0
@@ -283,6 +292,11 @@ public final class Replica {
 
     public boolean hasRows() {
         return hasRows;
+    }
+
+    /** Returns whether the store has rows that the scrubber has rejected. No read may use them, and no transfer may replace them before they are saved. */
+    public boolean hasRejectedRows() {
+        return hasRejectedRows;
     }
 
     public boolean needsRows() {
@@ -542,7 +556,10 @@ public final class Replica {
         if (record.getDropsRows()) {
             hasRows = false;
             mayHavePartialRows = false;
-            effector.applyEffects(this, DELETE_ALL_ROWS);
+            hasRejectedRows = record.getKeepsRejectedRows();
+            if (!hasRejectedRows) {
+                effector.applyEffects(this, DELETE_ALL_ROWS);
+            }
         }
         for (int index = 0; index < record.getSnapshotEffectsCount(); index++) {
             effector.applyEffects(this, record.getSnapshotEffects(index));
@@ -720,6 +737,7 @@ public final class Replica {
         commitPosition = lastPosition;
         stablePosition = lastPosition;
         hasRows = lastPosition == 0;
+        hasRejectedRows = false;
         mayHavePartialRows = false;
         setState(hasRows ? GroupState.getDefaultInstance() : reset.getState());
         acceptedBallot = Ballots.NONE;

@@ -51,6 +51,7 @@ public final class ReplicaCodec {
         replica.stablePosition = header.getStablePosition();
         replica.setState(header.getState());
         replica.hasRows = !header.getLacksRows();
+        replica.hasRejectedRows = header.getHasRejectedRows();
         replica.mark = header.hasMark() ? header.getMark() : null;
         replica.historyOffset = header.getHistoryOffset();
         replica.storedEntries = StoredEntries.fromHeader(header);
@@ -121,6 +122,7 @@ public final class ReplicaCodec {
                 .setStablePosition(replica.stablePosition)
                 .setState(replica.state)
                 .setLacksRows(!replica.hasRows)
+                .setHasRejectedRows(replica.hasRejectedRows)
                 .setHistoryOffset(replica.historyOffset);
         if (!Ballots.isSame(replica.promisedBallot, replica.acceptedBallot)) {
             header.setPromisedBallot(replica.promisedBallot);

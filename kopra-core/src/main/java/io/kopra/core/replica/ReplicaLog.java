@@ -8,6 +8,7 @@ import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.LogId;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
@@ -20,6 +21,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
@@ -42,6 +44,7 @@ public final class ReplicaLog {
     private final Replica.Effector effector = new LiveEffector();
     private final long[] behindCounts;
     private ObjLongConsumer<Replica> overwriteListener = (_, _) -> {};
+    private BiConsumer<Replica, GroupState> skipListener = (_, _) -> {};
     private Consumer<Replica> forkSuspicionListener = _ -> {};
 
     /** By group id, when the group fell behind, for a bounded number of those that are behind. */
@@ -72,6 +75,11 @@ public final class ReplicaLog {
         overwriteListener = listener;
     }
 
+    /** {@code listener} gets the state of each skip that {@link Replica#skipsWithoutProof}, before the skip is applied. */
+    public void setSkipListener(BiConsumer<Replica, GroupState> listener) {
+        skipListener = listener;
+    }
+
     public void setForkSuspicionListener(Consumer<Replica> listener) {
         forkSuspicionListener = listener;
     }
@@ -94,6 +102,9 @@ public final class ReplicaLog {
     private void applyRecord(Replica replica, GroupRecord record) {
         if (replica.hasTail()) {
             reportOverwrite(replica, replica.findOverwrittenPosition(record));
+        }
+        if (replica.skipsWithoutProof(record) && replica.checksForks()) {
+            skipListener.accept(replica, record.getSkip().getState());
         }
         replica.applyRecord(record, effector);
     }

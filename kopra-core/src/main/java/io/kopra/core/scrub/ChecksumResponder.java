@@ -1,12 +1,12 @@
 package io.kopra.core.scrub;
 
 import io.kopra.api.proto.Row;
-import io.kopra.api.proto.SavedCopy;
-import io.kopra.core.fork.ReplicaSaver;
+import io.kopra.core.fork.RejectedRows;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Learner;
 import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.ScrubMessage;
 import io.kopra.core.replica.ActiveGroups;
 import io.kopra.core.replica.GroupMessenger;
@@ -33,7 +33,7 @@ public final class ChecksumResponder {
     private final ReplicaCache replicas;
     private final ReplicaLog replicaLog;
     private final Learner learner;
-    private final ReplicaSaver saver;
+    private final RejectedRows rejectedRows;
     private final ActiveGroups<Query> waitingQueries = new ActiveGroups<>();
 
     /** A rejection counts once, and only for a checksum from this process, so a late one cannot discard repaired rows. */
@@ -45,13 +45,13 @@ public final class ChecksumResponder {
             ReplicaCache replicas,
             ReplicaLog replicaLog,
             Learner learner,
-            ReplicaSaver saver) {
+            RejectedRows rejectedRows) {
         this.runtime = runtime;
         this.groupMessenger = groupMessenger;
         this.replicas = replicas;
         this.replicaLog = replicaLog;
         this.learner = learner;
-        this.saver = saver;
+        this.rejectedRows = rejectedRows;
         replicaLog.addCommitListener((replica, _) -> {
             Query query = waitingQueries.findState(replica);
             if (query != null && replica.getCommitPosition() >= query.position()) {
@@ -141,28 +141,19 @@ public final class ChecksumResponder {
                 replica.createMessage().setScrub(reply).build());
     }
 
-    /** Saves the rows, and then discards them. The background repair copies them, if this is a row site of the kept placement. */
+    /** The background repair copies the rows again, if this is a row site of the kept placement. */
     void handleRejection(Replica replica, ScrubMessage rejection) {
-        if (answers.remove(new Answer(replica.getGroupId(), rejection.getPosition())) && replica.hasRows()) {
-            // After a refusal, the asker's next comparison repeats the rejection.
-            var _ = saver.tryStartSave(
-                    replica, SavedCopy.Cause.DIFFERENT_ROWS, () -> tryDiscardRows(replica, rejection));
+        if (!answers.remove(new Answer(replica.getGroupId(), rejection.getPosition())) || !replica.hasRows()) {
+            return;
         }
-    }
-
-    private boolean tryDiscardRows(Replica replica, ScrubMessage rejection) {
-        if (!replica.hasRows()) {
-            return true;
-        }
-        // A checksum that was computed during the save is of the discarded rows.
+        // Any other checksum is of the rejected rows too.
         answers.removeIf(answer -> answer.groupId().equals(replica.getGroupId()));
         if (isLogEndCommittedAt(replica, rejection.getPosition())) {
-            replaceState(replica, rejection, false);
+            rejectedRows.rejectRows(replica, rejection.getState());
         } else if ((Placements.getRowSites(replica.getLatestPlacement()) & rejection.getKeptSites()) != 0) {
             // Otherwise a later entry demotes every kept site, and these rows may become the last copy.
-            replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
+            rejectedRows.rejectRows(replica, replica.getState());
         }
-        return !replica.hasRows();
     }
 
     /** Takes the kept placement. A replica that copies rows is left alone, since it gets the state with them. */
@@ -171,8 +162,9 @@ public final class ChecksumResponder {
                 && !replica.getPlacement().equals(correction.getState().getPlacement())
                 && !replica.needsRows()
                 && !replica.mayHaveUnneededRows()
+                && !replica.hasRejectedRows()
                 && (!replica.hasRows() || answers.remove(new Answer(replica.getGroupId(), correction.getPosition())))) {
-            replaceState(replica, correction, replica.hasRows());
+            replaceState(replica, correction.getState());
         }
     }
 
@@ -181,10 +173,9 @@ public final class ChecksumResponder {
     }
 
     /** An installed state marks the rows as complete. Both records are in one WAL batch, so no restart separates them. */
-    private void replaceState(Replica replica, ScrubMessage message, boolean keepsRows) {
-        if (!replica.getState().equals(message.getState())) {
-            replicaLog.logRecord(replica, GroupRecord.newBuilder().setInstalledState(message.getState()));
-        }
+    private void replaceState(Replica replica, GroupState state) {
+        boolean keepsRows = replica.hasRows();
+        replicaLog.logRecord(replica, GroupRecord.newBuilder().setInstalledState(state));
         if (!keepsRows) {
             replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
         }

@@ -402,7 +402,7 @@ public final class WritePipeline {
     private void proposePlacement(Replica replica, VoterSet voters, WriteQueue queue, PendingCall call) {
         Placement placement = policy.choosePlacement(replica, voters);
         boolean isChanged = !placement.equals(replica.getLatestPlacement());
-        if (isChanged) {
+        if (isChanged || call.getCall().getPlacementRefresh().getIsForced()) {
             proposeEmptyEntry(replica, placement);
         }
         queue.replies.add(new WriteQueue.Reply(call, Response.getDefaultInstance(), replica.getLastPosition(), true));
@@ -414,7 +414,7 @@ public final class WritePipeline {
                 replica.getStateAt(replica.getLastPosition()),
                 replica.getLastPosition(),
                 topology.getShardMap().getBackup());
-        int presentSites = localVoter.getVoters(replica).selectMemberSites(Peer::isKnownResponsive);
+        int presentSites = localVoter.getVoters(replica).selectSites(Peer::isKnownResponsive);
         state = HistoryPoints.recordOutages(
                 state, replica.getLastPosition() + 1, (SiteSets.of(topology.getSiteCount()) - 1) & ~presentSites);
         long generation = ShardRecords.getGeneration(topology.getShardMap().getShards(replica.getShard()));

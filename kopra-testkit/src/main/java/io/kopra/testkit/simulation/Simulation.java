@@ -110,10 +110,15 @@ final class Simulation {
                 injectsLosses || !testbed.checker().hasPermittedLoss(),
                 "lost commit",
                 "A loss was permitted, although the faults spared a majority of the disks");
+        testbed.checker().checkEqualChecksums();
         for (Machine machine : cluster.getMachines()) {
+            // After a loss, the survivors may hold two histories.
             long divergedCount = machine.sumCounters().getOrDefault("diverged_groups", 0L);
             Violation.requireTrue(
-                    divergedCount == 0, "replica checksum", "The scrubber of %s found a difference", machine);
+                    divergedCount == 0 || testbed.checker().hasPermittedLoss(),
+                    "replica checksum",
+                    "The scrubber of %s found a difference",
+                    machine);
         }
         if (random.drawChance(IDLE_PHASE_PROBABILITY)) {
             observer.onNotice("idle phase");

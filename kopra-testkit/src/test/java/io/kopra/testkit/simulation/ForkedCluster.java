@@ -6,6 +6,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.C;
 import static io.kopra.testkit.simulation.ScriptedCluster.D;
 import static io.kopra.testkit.simulation.ScriptedCluster.E;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Consistency;
@@ -48,11 +49,17 @@ final class ForkedCluster {
     boolean awaitsSuspicion = true;
 
     ForkedCluster(int siteCount) {
-        script = new ScriptedCluster(Timing.DEFAULT, Collections.nCopies(siteCount, 1));
-        firstSites = siteCount == 3 ? List.of(A) : List.of(A, D);
-        secondSites = siteCount == 3 ? List.of(B) : List.of(B, E);
+        this(new ScriptedCluster(Timing.DEFAULT, Collections.nCopies(siteCount, 1)));
         script.cluster.startNodes();
         script.runFor(LEASE_NANOS);
+    }
+
+    /** {@code script} is running, with one node in each site. */
+    ForkedCluster(ScriptedCluster script) {
+        this.script = script;
+        int siteCount = script.cluster.getMachines().size();
+        firstSites = siteCount == 3 ? List.of(A) : List.of(A, D);
+        secondSites = siteCount == 3 ? List.of(B) : List.of(B, E);
     }
 
     /** {@code fullSites} starts with the home. */
@@ -121,8 +128,15 @@ final class ForkedCluster {
 
     /** Returns the ids of the actions in all saved copies of the group. */
     List<Long> readSavedActionIds(String groupId) {
+        return decodeActionIds(readSavedMutations(groupId).stream().map(Mutation::getPut));
+    }
+
+    List<Mutation> readSavedMutations(String groupId) {
         List<SavedWrite> writes = new ArrayList<>();
         for (Machine machine : script.cluster.getMachines()) {
+            if (machine.getShardMap() == null) {
+                continue;
+            }
             for (SavedCopy copy : listCopies(machine)) {
                 for (int pageIndex = 0;
                         copy.getGroupId().equals(groupId) && pageIndex < copy.getPageCount();
@@ -137,9 +151,9 @@ final class ForkedCluster {
                 }
             }
         }
-        return decodeActionIds(writes.stream()
+        return writes.stream()
                 .flatMap(write -> write.getMutationsList().stream())
-                .map(Mutation::getPut));
+                .toList();
     }
 
     private static List<Long> decodeActionIds(Stream<Row> rows) {
@@ -168,6 +182,18 @@ final class ForkedCluster {
         machine.runOnNode(node -> call.accept(node, results::add));
         script.runUntil(() -> !results.isEmpty());
         return results.getFirst();
+    }
+
+    void assertLostCommitsAreSaved(String groupId) {
+        script.awaitSettledMembers();
+        List<Long> keptIds = readActionIds(groupId, A);
+        List<Long> savedIds = readSavedActionIds(groupId);
+        assertThat(readActionIds(groupId, B)).isEqualTo(keptIds);
+        assertThat(commits)
+                .filteredOn(commit -> !keptIds.contains(commit.actionId()))
+                .isNotEmpty()
+                .allMatch(commit -> savedIds.contains(commit.actionId()), "is in a saved copy")
+                .allMatch(commit -> executeWriteOn(commit) == ErrorCode.STALE_POSITION, "is refused as a base");
     }
 
     /** Returns the error code of a write whose base is {@code commit}. */

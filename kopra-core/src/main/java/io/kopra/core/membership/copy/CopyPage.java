@@ -63,6 +63,9 @@ final class CopyPage {
         /** No source has rows at a position that was already stable, so none ever will. */
         boolean isLost;
 
+        /** The index of the source of the latest pull. */
+        int pulledIndex = NO_SOURCE;
+
         Group(int listingCount) {
             headers = new GroupHeader[listingCount];
             Arrays.fill(headers, GroupHeader.getDefaultInstance());
@@ -87,11 +90,15 @@ final class CopyPage {
             for (int index = 0; index < headers.length; index++) {
                 if (HistoryPoints.areInConflict(points.get(index), ownPoint)
                         || HistoryPoints.areInConflict(points.get(index), keptPoint)) {
-                    headers[index] = GroupHeader.newBuilder()
-                            .setPromisedBallot(ReplicaCodec.getPromisedBallot(headers[index]))
-                            .build();
+                    ignoreSource(index);
                 }
             }
+        }
+
+        void ignoreSource(int index) {
+            headers[index] = GroupHeader.newBuilder()
+                    .setPromisedBallot(ReplicaCodec.getPromisedBallot(headers[index]))
+                    .build();
         }
 
         long getStablePosition() {
@@ -102,16 +109,16 @@ final class CopyPage {
             return position;
         }
 
-        Placement findLatestPlacement() {
+        GroupState findLatestState() {
             long commitPosition = getReplica().getCommitPosition();
-            Placement placement = getReplica().getState().getPlacement();
+            GroupState state = getReplica().getState();
             for (GroupHeader header : headers) {
                 if (header.getCommitPosition() > commitPosition) {
                     commitPosition = header.getCommitPosition();
-                    placement = header.getState().getPlacement();
+                    state = header.getState();
                 }
             }
-            return placement;
+            return state;
         }
 
         int findRows(long minPosition) {
@@ -281,6 +288,19 @@ final class CopyPage {
         return Objects.requireNonNull(groups.get(groupId)).getReplica();
     }
 
+    /** Returns the history id of the commit position that the source of the group's latest pull has listed. */
+    long getPulledHistoryId(String groupId) {
+        Group group = Objects.requireNonNull(groups.get(groupId));
+        return HistoryPoints.createPoint(group.headers[group.pulledIndex]).getHistoryId();
+    }
+
+    /** Called if the group's latest pull has shown a fork that the headers did not. The rows may then exist only on the other side. */
+    void ignorePulledSource(String groupId) {
+        Group group = Objects.requireNonNull(groups.get(groupId));
+        group.ignoreSource(group.pulledIndex);
+        group.isFallback = true;
+    }
+
     /** Returns the next groups to pull, all from one source, or null if no source has anything that is missing here. */
     @Nullable
     Pull choosePull() {
@@ -300,13 +320,17 @@ final class CopyPage {
             int index = chooseSource(group);
             if (index != NO_SOURCE && (index == chosenIndex || pulled.isEmpty())) {
                 chosenIndex = index;
+                group.pulledIndex = index;
                 Replica replica = group.getReplica();
                 PulledGroup.Builder pulledGroup = PulledGroup.newBuilder()
                         .setGroupId(replica.getGroupId())
                         .setCommitPosition(replica.getCommitPosition())
                         .setLogEnd(replica.getLogEnd())
                         .setHasRows(replica.hasRows())
-                        .setRequestsRows(mustHoldRows(group));
+                        .setRequestsRows(mustHoldRows(group) && !replica.hasRejectedRows());
+                if (replica.checksForks()) {
+                    pulledGroup.setHistoryId(replica.createHistoryPoint().getHistoryId());
+                }
                 if (mustGiveUpRows(group)) {
                     pulledGroup.setLostState(replica.getState());
                 }
@@ -357,11 +381,8 @@ final class CopyPage {
                 + Arrays.stream(group.headers)
                         .mapToLong(GroupHeader::getLastPosition)
                         .reduce(replica.getLastPosition(), Math::max);
-        GroupState state = replica.getState().toBuilder()
-                .setHistoryId(HistoryChain.computeRecoveredId(
-                        HistoryChain.getHistoryId(rowsPosition, replica.getState()), position))
-                .setPlacement(group.findLatestPlacement())
-                .build();
+        GroupState state =
+                HistoryPoints.createRecoveredState(rowsPosition, replica.getState(), position, group.findLatestState());
         replicaLog.logRecord(
                 replica,
                 GroupRecord.newBuilder()
@@ -420,12 +441,14 @@ final class CopyPage {
 
     private boolean lacksRows(Group group) {
         Replica replica = group.getReplica();
-        return (!replica.hasRows() || replica.getCommitPosition() < group.getStablePosition()) && mustHoldRows(group);
+        return (!replica.hasRows() || replica.getCommitPosition() < group.getStablePosition())
+                && mustHoldRows(group)
+                && !replica.hasRejectedRows();
     }
 
     /** The stable position may rest on the former member's rows if this site is full, or may only just have been demoted. */
     private boolean mustHoldRows(Group group) {
-        Placement placement = group.findLatestPlacement();
+        Placement placement = group.findLatestState().getPlacement();
         boolean mayBeDemoted = placement.getReplicaChangePosition() > Math.max(1, group.getStablePosition())
                 && SiteSets.contains(topology.getStorageSites(), topology.getSite());
         return mayBeDemoted || Placements.isRowSite(placement, topology.getSite());
@@ -499,6 +522,7 @@ final class CopyPage {
             log.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true).setInstalledState(state));
         } else if (replica.getCommitPosition() > 0
                 && !mustHoldRows(group)
+                && !replica.hasRejectedRows()
                 && (replica.hasRows() || replica.getPlacement().getReplicaChangePosition() > 1)) {
             // A replica without rows may have chunks of them, from an attempt under an earlier placement.
             log.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));

@@ -1,10 +1,12 @@
 package io.kopra.core.membership.copy;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.HistoryIds;
 import io.kopra.core.catchup.SnapshotChunks;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.HistoryChain;
+import io.kopra.core.model.HistoryPoints;
 import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.CopyChunk;
 import io.kopra.core.proto.Entry;
@@ -88,7 +90,7 @@ final class CopyStream implements AutoCloseable {
         snapshot.close();
     }
 
-    /** Emits the promise and any skip, the committed entries, the rows, and then the tail. */
+    /** Emits the promise and any skip, the committed entries, the rows, and then the tail. A receiver on another side of a fork gets only a mark. */
     private final class GroupCursor {
         private final PulledGroup receiver;
         private final ReplicaImage image;
@@ -126,6 +128,11 @@ final class CopyStream implements AutoCloseable {
             if (!isStarted) {
                 isStarted = true;
                 record.setPromisedBallot(ReplicaCodec.getPromisedBallot(header));
+                if (isReceiverOnOtherSide()) {
+                    // The repair of the mark exchanges entries, which ends the fork.
+                    isFinished = true;
+                    return record.setMark(Ballots.createMark(header.getAcceptedBallot(), header.getLastPosition()));
+                }
                 if (isSkipping) {
                     record.setDropsRows(receiver.getHasRows() && receiver.getCommitPosition() > 0)
                             .setSkip(Skip.newBuilder()
@@ -148,6 +155,19 @@ final class CopyStream implements AutoCloseable {
             return addTail(record);
         }
 
+        /** Returns whether this log has another history id than the receiver's at that one's commit position. */
+        private boolean isReceiverOnOtherSide() {
+            if (receiver.getHistoryId() == HistoryIds.NONE
+                    || isSkipping
+                    || commitPosition > header.getCommitPosition()) {
+                return false;
+            }
+            long historyId = commitPosition == header.getCommitPosition()
+                    ? HistoryPoints.createPoint(header).getHistoryId()
+                    : image.readEntry(snapshot, commitPosition + 1).getPreviousHistoryId();
+            return HistoryChain.areDifferent(historyId, receiver.getHistoryId());
+        }
+
         private void addCommittedEntries(GroupRecord.Builder record, int maxBytes, boolean isLargeRead) {
             for (int byteCount = 0;
                     byteCount < maxBytes
@@ -165,15 +185,14 @@ final class CopyStream implements AutoCloseable {
             record.addSnapshotEffects(rows.effects());
             nextRowKey = rows.nextKey();
             if (nextRowKey.isEmpty() && !isAtBasePosition) {
-                record.setInstalledState(header.getState());
-                if (header.getCommitPosition() < commitPosition) {
-                    // Other members have decided by the latest placement whether they hold rows.
-                    record.getInstalledStateBuilder()
-                            .setHistoryId(HistoryChain.computeRecoveredId(
-                                    HistoryChain.getHistoryId(header.getCommitPosition(), header.getState()),
-                                    commitPosition))
-                            .setPlacement(receiver.getLostState().getPlacement());
-                }
+                record.setInstalledState(
+                        header.getCommitPosition() < commitPosition
+                                ? HistoryPoints.createRecoveredState(
+                                        header.getCommitPosition(),
+                                        header.getState(),
+                                        commitPosition,
+                                        receiver.getLostState())
+                                : header.getState());
             }
             return nextRowKey.isEmpty();
         }

@@ -1,8 +1,10 @@
 package io.kopra.core.membership.copy;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.HistoryIds;
 import io.kopra.core.cluster.ReplyQueue;
 import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.model.HistoryChain;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.PulledGroup;
@@ -24,7 +26,8 @@ import java.util.Map;
  * its retained entries. The replica lacks rows until the last step, so an interrupted replay starts again with a new pull.
  */
 final class EntryReplay {
-    private record PendingRows(Replica replica, long position) {}
+    /** {@code historyId} is that of the copied rows, until the first entry is replayed on them. */
+    private record PendingRows(Replica replica, long position, long historyId) {}
 
     private final NodeRuntime runtime;
     private final BatchWriter batches;
@@ -57,7 +60,10 @@ final class EntryReplay {
             Long basePosition =
                     record.getSnapshotEffectsCount() > 0 ? basePositionsByGroupId.remove(record.getGroupId()) : null;
             if (basePosition != null) {
-                pendingRows.add(new PendingRows(page.getReplica(record.getGroupId()), basePosition));
+                pendingRows.add(new PendingRows(
+                        page.getReplica(record.getGroupId()),
+                        basePosition,
+                        page.getPulledHistoryId(record.getGroupId())));
             }
         }
     }
@@ -76,9 +82,9 @@ final class EntryReplay {
                 return;
             }
             ReplicaImage image = new ReplicaImage(rows.replica());
-            runtime.queryStore(snapshot -> readEffects(image, snapshot, rows.position() + 1), effects -> {
+            runtime.queryStore(snapshot -> readEntries(image, snapshot, rows.position() + 1), entries -> {
                 if (canReplay(rows)) {
-                    applyEffects(rows, effects);
+                    applyEntries(rows, entries);
                 }
                 reservation.releaseBytes();
                 onReplayed.run();
@@ -92,28 +98,35 @@ final class EntryReplay {
     }
 
     /** Blocks. */
-    private static List<ByteString> readEffects(ReplicaImage image, StoreSnapshot snapshot, long firstPosition) {
-        List<ByteString> effects = new ArrayList<>();
+    private static List<Entry> readEntries(ReplicaImage image, StoreSnapshot snapshot, long firstPosition) {
+        List<Entry> entries = new ArrayList<>();
         int byteCount = 0;
         for (long position = firstPosition;
                 position <= image.getHeader().getCommitPosition() && byteCount < ShardCopier.MAX_CHUNK_BYTES;
                 position++) {
             Entry entry = image.readEntry(snapshot, position);
-            effects.add(entry.getEffects());
+            entries.add(entry);
             byteCount += entry.getSerializedSize();
         }
-        return effects;
+        return entries;
     }
 
-    private void applyEffects(PendingRows rows, List<ByteString> effects) {
+    private void applyEntries(PendingRows rows, List<Entry> entries) {
         Replica replica = rows.replica();
+        if (replica.checksForks()
+                && HistoryChain.areDifferent(
+                        rows.historyId(), entries.getFirst().getPreviousHistoryId())) {
+            page.ignorePulledSource(replica.getGroupId());
+            return;
+        }
+        List<ByteString> effects = entries.stream().map(Entry::getEffects).toList();
         long position = rows.position() + effects.size();
         GroupRecord.Builder record = GroupRecord.newBuilder();
         effects.stream().filter(encoded -> !encoded.isEmpty()).forEach(record::addSnapshotEffects);
         if (position == replica.getCommitPosition()) {
             record.setInstalledState(replica.getState());
         } else {
-            pendingRows.addFirst(new PendingRows(replica, position));
+            pendingRows.addFirst(new PendingRows(replica, position, HistoryIds.NONE));
         }
         replicaLog.logRecord(replica, record);
         batches.runAfterWrite(

@@ -9,6 +9,7 @@ import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
+import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.HeaderPage;
 import io.kopra.core.proto.ListHeaders;
 import io.kopra.core.proto.PullGroups;
@@ -333,6 +334,9 @@ final class ShardCopy {
         public void applyChunk(TransferChunk chunk) {
             runtime.events().countEvents(EventCounts.Event.COPIED_BYTES, chunk.sizeBytes());
             replicaLog.logTransfer(chunk, pulledPage::getReplica);
+            chunk.records().stream()
+                    .filter(GroupRecord::hasMark)
+                    .forEach(record -> pulledPage.ignorePulledSource(record.getGroupId()));
             replay.recordChunk(chunk);
         }
 

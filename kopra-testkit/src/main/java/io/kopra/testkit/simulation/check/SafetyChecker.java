@@ -20,6 +20,7 @@ import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.Route;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.wire.Accept;
+import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.RecordCodec;
 import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
@@ -51,7 +52,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             GroupHistory history,
             ResponseChecker responses,
             DataOrderChecker dataOrder,
-            ResetTokenChecker resetTokens) {}
+            ResetTokenChecker resetTokens,
+            ForkChecker forks) {}
 
     private record PendingCall(Machine machine, Request request, ResponseChecker.Arrival arrival) {}
 
@@ -198,6 +200,9 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             requestIdChecker.checkFrame(frame, messages);
             for (ReplicaMessage message : messages) {
                 getChecks(message.groupId()).consensus.checkSentMessage(frame.getSenderMemberId(), message);
+                if (message instanceof ControlMessage control) {
+                    getChecks(message.groupId()).forks.checkSentMessage(frame.getSenderMemberId(), control.content());
+                }
             }
             changeListChecker.recordAttachedMap(frame);
             frame.getNodeMessagesList().stream()
@@ -336,6 +341,10 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         return !pendingCalls.isEmpty();
     }
 
+    public void checkEqualChecksums() {
+        checksByGroupId.values().forEach(checks -> checks.forks.checkEqualChecksums());
+    }
+
     public void checkQueuesDrained() {
         queueChecker.checkDrained();
     }
@@ -390,7 +399,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                     history,
                     new ResponseChecker(groupId, consensus, tree, history, registry),
                     dataOrder,
-                    new ResetTokenChecker(groupId));
+                    new ResetTokenChecker(groupId),
+                    new ForkChecker(groupId, tree));
         });
     }
 }

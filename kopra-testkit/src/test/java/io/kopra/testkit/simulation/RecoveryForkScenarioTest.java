@@ -1,0 +1,156 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.Shards;
+import io.kopra.api.proto.LostMembers;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.Replacement;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.testkit.simulation.cluster.LinkRule;
+import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.MachineData;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** After a recovery or a forced start, a fork is reported only if the remaining members hold two histories. */
+class RecoveryForkScenarioTest {
+    /** C keeps old rows, and the witness E retains an entry that records the outages since. */
+    @Test
+    void olderRowsOfARecoveryDoNotConflictWithAWitnessOfTheLostState() {
+        ForkedCluster forked = new ForkedCluster(ScriptedCluster.startWithGroup());
+        ScriptedCluster script = forked.script;
+        commitWrite(script, A);
+        Runnable healSite = script.isolateSites(C);
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B, D));
+        commitWrite(script, A);
+        Runnable restart = script.getMachine(D).killProcess();
+        commitWrite(script, A);
+        Runnable healGroup = script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID));
+        List.of(A, B, D)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        restart.run();
+        healSite.run();
+
+        recoverCluster(script, C, List.of(1, 2, 4));
+        healGroup.run();
+
+        assertGroupContinuesWithoutAFork(forked);
+    }
+
+    /** A returns to old rows, C is skipped, and the witness B retains an entry that records A's outage. */
+    @Test
+    void olderRowsOfAForcedStartDoNotConflictWithAWitnessOfTheLostState() {
+        ForkedCluster forked = new ForkedCluster(3);
+        ScriptedCluster script = forked.script;
+        forked.commitPlacement(GROUP_ID, C, List.of(C, A));
+        commitWrite(script, C);
+        Runnable heal = script.addRule(transmission -> {
+            if (transmission.getFrame().getSenderMemberId() == 1
+                    && transmission.getReceiver().getSite() == B) {
+                transmission.dropFrame();
+            }
+        });
+        MachineData.Backup backup = script.getMachine(A).getData().createBackup();
+        commitWrite(script, C);
+        Runnable restartForced = script.getMachine(A).killProcess();
+        script.runFor(LEASE_NANOS);
+        commitWrite(script, C);
+        Runnable restartSkipped = script.getMachine(C).killProcess();
+        script.getMachine(C).getData().allowEviction();
+        script.getMachine(A).getData().restoreBackup(backup, false).run();
+        script.cluster.getNetwork().resetConnections(script.cluster.getMachines());
+        restartForced.run();
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setForceStart(true)))
+                .isNull();
+        assertThat(script.readCount(GROUP_ID, A)).isOne();
+        restartSkipped.run();
+        script.awaitSettledMembers();
+
+        assertGroupContinuesWithoutAFork(forked);
+    }
+
+    /** The voters of the system shard return to disks from before the join, and commit while they are cut off. */
+    @Test
+    void recoverySavesTheHistoryThatOnlyAJoinerHasFromBeforeARollback() {
+        ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(2, 2, 2));
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        ForkedCluster forked = new ForkedCluster(script);
+        ShardMap shardMap = script.cluster.getMembership().getLatestMap();
+        List<Integer> mapMemberIds = ShardRecords.getSystemShard(shardMap).getMemberIdsList();
+        String groupId = ScriptedCluster.listGroupIds(20).stream()
+                .filter(id ->
+                        mapMemberIds.contains(shardMap.getShards(Shards.computeShard(id, shardMap.getShardsCount()))
+                                .getMemberIds(A)))
+                .findFirst()
+                .orElseThrow();
+        List<Machine> voters = script.cluster.getMachines().stream()
+                .filter(machine -> mapMemberIds.contains(machine.getData().getMemberId()))
+                .toList();
+        List<Integer> lostMemberIds = voters.stream()
+                .limit(2)
+                .map(voter -> voter.getData().getMemberId())
+                .toList();
+        forked.commitPlacement(groupId, A, List.of(A, C));
+        script.runFor(LEASE_NANOS);
+        List<MachineData.Backup> backups =
+                voters.stream().map(voter -> voter.getData().createBackup()).toList();
+        forked.commitWrite(groupId, A);
+        script.runFor(LEASE_NANOS);
+        Machine joiner = script.cluster.addMachine(C);
+        script.cluster.markRetiring(voters.get(C));
+        Replacement.Builder replacement = Replacement.newBuilder()
+                .setNodeName(voters.get(C).getName())
+                .setNewNodeName(joiner.getName())
+                .setNewAddress(joiner.createMember().getAddress());
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setReplace(replacement)))
+                .isNull();
+        script.runUntil(() -> joiner.sumCounters().getOrDefault("copied_groups", 0L) > 0);
+        Runnable heal = script.addRule(LinkRule.isolateMachines(voters));
+        voters.forEach(voter -> voter.getData()
+                .restoreBackup(backups.get(voter.getSite()), false)
+                .run());
+        script.cluster.getNetwork().resetConnections(script.cluster.getMachines());
+        forked.commitWrite(groupId, A);
+        script.runFor(LEASE_NANOS);
+        heal.run();
+
+        recoverCluster(script, mapMemberIds.contains(1) ? 1 : 0, lostMemberIds);
+        script.runFor(10 * LEASE_NANOS);
+
+        forked.assertLostCommitsAreSaved(groupId);
+    }
+
+    private static void commitWrite(ScriptedCluster script, int site) {
+        script.commitWrite(site);
+        script.runFor(3 * LEASE_NANOS);
+    }
+
+    private static void recoverCluster(ScriptedCluster script, int machineIndex, List<Integer> lostMemberIds) {
+        script.runFor(5 * LEASE_NANOS);
+        LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(lostMemberIds);
+        assertThat(script.changeMembership(
+                        machineIndex, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
+                .isNull();
+        script.awaitSettledMembers();
+    }
+
+    private static void assertGroupContinuesWithoutAFork(ForkedCluster forked) {
+        commitWrite(forked.script, A);
+        forked.script.auditCluster();
+        assertThat(forked.script.readCount(GROUP_ID, A)).isEqualTo(2);
+        assertThat(forked.listReportedCopies()).isEmpty();
+    }
+}

@@ -1,0 +1,180 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.E;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.SavedCopy;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.testkit.simulation.cluster.MachineData;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Forks whose logs differ in length and record the same outages. B's outage precedes the snapshot. B then leads the second side
+ * and gets only the heartbeats of the first, which prolongs the time in which a leader has not noticed an outage.
+ */
+class UnequalForkScenarioTest {
+    private ForkedCluster forked = new ForkedCluster(3);
+    private ScriptedCluster script = forked.script;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void witnessSavesItsEntriesBeforeItTrimsOrSkipsThem(boolean isWrittenAgain) {
+        forkGroup(List.of(B, C), 1, () -> commitWrites(B, 3)).run();
+        if (isWrittenAgain) {
+            commitWrites(B, 1);
+        }
+
+        assertLostCommitsAreSaved(SavedCopy.Cause.UNVERIFIED_HISTORY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fullReplicaSavesItsRowsBeforeItSkips(boolean cutsPower) {
+        Runnable heal = forkGroup(List.of(B, A, C), 1, () -> {
+            forked.commitPlacement(GROUP_ID, B, List.of(B, C));
+            commitWrites(B, 2);
+        });
+        if (cutsPower) {
+            script.getMachine(A).cutPower().run();
+        }
+        heal.run();
+
+        assertLostCommitsAreSaved(SavedCopy.Cause.UNVERIFIED_HISTORY);
+    }
+
+    @Test
+    void outageThatFollowsTheShorterLogShowsTheFork() {
+        Runnable heal = forkGroup(List.of(B, C), 3, () -> {
+            while (script.describeReplica(GROUP_ID, B).getCommitPosition()
+                    < script.describeReplica(GROUP_ID, A).getCommitPosition()) {
+                commitWrites(B, 1);
+            }
+        });
+        Runnable reconnect = script.isolateSites(A);
+        script.runFor(LEASE_NANOS);
+        commitWrites(B, 1);
+        reconnect.run();
+        heal.run();
+
+        assertLostCommitsAreSaved(SavedCopy.Cause.FORK);
+    }
+
+    /** The check {@code mixed histories} fails if C applies the longer log to the rows of the shorter one. */
+    @ParameterizedTest
+    @CsvSource({"1, 4", "4, 1"})
+    void rebuiltVoterCopiesOnlyOneSide(int firstCount, int secondCount) {
+        Runnable heal = forkGroup(List.of(B, A, C), firstCount, () -> commitWrites(B, secondCount));
+        Runnable healGroup = script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID));
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        healGroup.run();
+
+        assertLostCommitsAreSaved(SavedCopy.Cause.FORK);
+    }
+
+    @Test
+    void promotedWitnessTakesNoRowsFromTheOtherSide() {
+        forked = new ForkedCluster(5);
+        script = forked.script;
+        Runnable healChunks = script.dropMessages(sent -> sent.message().hasSnapshotChunk() && sent.senderSite() != A);
+        Runnable heal = forkGroup(List.of(B, A, C), 3, () -> {
+            forked.commitPlacement(GROUP_ID, B, List.of(B, A, C, E));
+            script.runFor(5 * LEASE_NANOS);
+            commitWrites(B, 4);
+        });
+        Runnable healGroup = script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID)
+                && !sent.message().hasSnapshotChunk()
+                && !sent.message().hasSnapshotRequest());
+        script.sentMessages.clear();
+        heal.run();
+        script.runUntil(() -> script.sentMessages.stream()
+                .anyMatch(sent -> sent.message().getSnapshotChunk().hasState() && sent.senderSite() == A));
+        script.runFor(LEASE_NANOS);
+
+        assertThat(script.describeReplica(GROUP_ID, E).getHasRows()).isFalse();
+        healChunks.run();
+        healGroup.run();
+        assertLostCommitsAreSaved(SavedCopy.Cause.FORK);
+    }
+
+    /** Returns the action that reconnects the sides. */
+    private Runnable forkGroup(List<Integer> fullSites, int firstCount, Runnable secondWrites) {
+        forked.commitPlacement(GROUP_ID, B, fullSites);
+        script.runFor(LEASE_NANOS);
+        List<Runnable> restarts = forked.secondSites.stream()
+                .map(site -> script.getMachine(site).killProcess())
+                .toList();
+        script.runFor(2 * LEASE_NANOS);
+        commitWrites(A, 5);
+        MachineData data = script.getMachine(C).getData();
+        MachineData.Snapshot snapshot = data.createSnapshot();
+        commitWrites(A, firstCount);
+        Runnable heal = script.addRule(transmission -> {
+            Frame frame = transmission.getFrame();
+            int senderSite = frame.getSenderMemberId() - 1;
+            int receiverSite = frame.getReceiverMemberId() == 0
+                    ? transmission.getReceiver().getSite()
+                    : frame.getReceiverMemberId() - 1;
+            if (forked.firstSites.contains(senderSite) != forked.firstSites.contains(receiverSite)) {
+                transmission.dropGroupMessages(_ -> true);
+                transmission.replaceFrame(transmission.getFrame().toBuilder()
+                        .clearNodeMessages()
+                        .addAllNodeMessages(frame.getNodeMessagesList().stream()
+                                .filter(message ->
+                                        message.hasHeartbeat() || message.hasHeartbeatReply() || message.hasHandshake())
+                                .map(UnequalForkScenarioTest::clearHealth)
+                                .toList())
+                        .build());
+                if (senderSite == C || receiverSite == C) {
+                    transmission.dropFrame();
+                }
+            }
+        });
+        data.restoreSnapshot(snapshot).run();
+        script.cluster.getNetwork().resetConnections(script.cluster.getMachines());
+        restarts.forEach(Runnable::run);
+        script.runFor(20 * LEASE_NANOS);
+        secondWrites.run();
+        // Each of the first sites notices that it has no majority.
+        List<Runnable> reconnects =
+                forked.firstSites.stream().map(script::isolateSites).toList();
+        script.runFor(LEASE_NANOS);
+        reconnects.forEach(Runnable::run);
+        return heal;
+    }
+
+    /** No node then chooses the sender as a leader. */
+    private static NodeMessage clearHealth(NodeMessage message) {
+        return message.hasHeartbeat()
+                ? message.toBuilder()
+                        .setHeartbeat(message.getHeartbeat().toBuilder().clearIsHealthy())
+                        .build()
+                : message;
+    }
+
+    private void commitWrites(int site, int writeCount) {
+        for (int index = 0; index < writeCount; index++) {
+            forked.commitWrite(GROUP_ID, site);
+        }
+        script.runFor(LEASE_NANOS);
+    }
+
+    private void assertLostCommitsAreSaved(SavedCopy.Cause expectedCause) {
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        script.runFor(15 * LEASE_NANOS);
+        forked.assertLostCommitsAreSaved(GROUP_ID);
+        assertThat(forked.listReportedCopies()).extracting(SavedCopy::getCause).contains(expectedCause);
+    }
+}

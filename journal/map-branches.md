@@ -35,7 +35,17 @@ The running branch had given its member id to another node, which its peers then
 
 **Cost.** 9 bytes in each frame after the first branch, and about 30 bytes in the map for each of the last 256 branches. A node that has missed more than that counts as an ancestor, as every node did before.
 
-**Not covered.** Both sides of a conflict can have a majority of one shard, if replaced nodes run with their old disks. Each side then accepts commits, and no rule can keep both histories.
+**Two majorities of one shard.** If replaced nodes run with their old disks, each side of a conflict can have a majority. Two rules end that as soon as the sides can reach each other.
+
+| Rule | Test |
+|---|---|
+| A node that receives a conflicting, active map blocks each shard in which that map has a majority without this side's live voters (`BranchFence`). It also notifies the other side's members, so that two active sides both stop | `onlyOneSideOfAConflictCommitsOnceTheSidesHaveMet` |
+| The controller notifies the removed addresses twice a second, once they are as many as a majority. Before, only a node without a majority did | `replacedNodesThatFormAMajorityLearnOfTheirRemoval` |
+
+While the sides cannot reach each other, no rule exists. Take two runs. In the first, the old voters O lose power, and restart while all other nodes are unreachable. In the second, O's disks are copied at that moment, N replaces O,
+and O later restarts from the copies while N is unreachable. O has the same disks and receives the same messages in both. It must serve in the first run, since it is a majority with all its data, so it serves in the second.
+N cannot tell the second run from one in which O stays down, where it must serve too. A lease from the system shard only moves the argument to that shard's voters, and would stop every shard with them.
+Wall clocks do not help, because an outage may last for any time. Only the operator can exclude the second run, by erasing the disks of replaced nodes.
 
 **Tests.** `MapConflictScenarioTest`, and `MapConflictsTest`, which checks that the choice is symmetric and that gossip converges.
 

@@ -11,6 +11,7 @@ import java.util.BitSet;
  */
 public final class GenerationGate {
     private final BitSet unconfirmedShards = new BitSet();
+    private BitSet contestedShards = new BitSet();
     private int shardCount;
     private boolean isGenerationRequired;
 
@@ -33,13 +34,23 @@ public final class GenerationGate {
         unconfirmedShards.clear();
     }
 
+    /** Also blocks {@code shards}, in which another branch of the map may accept commits. */
+    public void setContestedShards(BitSet shards, int shardCount) {
+        contestedShards = shards;
+        this.shardCount = shardCount;
+    }
+
     public boolean blocksLeases() {
-        return isGenerationRequired || !unconfirmedShards.isEmpty();
+        return isGenerationRequired || !unconfirmedShards.isEmpty() || !contestedShards.isEmpty();
+    }
+
+    private boolean blocksShard(int shard) {
+        return unconfirmedShards.get(shard) || contestedShards.get(shard);
     }
 
     public boolean blocksGroup(String groupId) {
         return blocksLeases()
-                && (isGenerationRequired || unconfirmedShards.get(Shards.computeShard(groupId, shardCount)))
+                && (isGenerationRequired || blocksShard(Shards.computeShard(groupId, shardCount)))
                 && !groupId.equals(ShardRecords.SYSTEM_GROUP_ID);
     }
 }

@@ -107,7 +107,7 @@ final class Controller {
         }
     }
 
-    private boolean isController() {
+    boolean isController() {
         ShardMap shardMap = topology.getShardMap();
         if (shardMap.getRecoveryMemberId() != ShardRecords.NO_MEMBER) {
             return shardMap.getRecoveryMemberId() == topology.getMemberId();

@@ -24,6 +24,7 @@ import io.kopra.core.proto.Call;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.EpochRequest;
 import io.kopra.core.proto.FallbackState;
+import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.IndirectProbe;
 import io.kopra.core.proto.JumpRequest;
 import io.kopra.core.proto.MapNotice;
@@ -67,6 +68,7 @@ public final class Membership {
     private final BatchWriter batches;
     private final ShardTerms terms;
     private final Controller controller;
+    private final BranchFence branchFence;
     private final ShardCopier copier;
     private final CopySource source;
     private final ShardCleaner cleaner;
@@ -107,6 +109,7 @@ public final class Membership {
         lastContactNanos = runtime.getNowNanos();
         MapStore store = new MapStore(runtime, topology, messenger, batches, host);
         controller = new Controller(runtime, topology, localVoter, detector, store, this::sendMessage);
+        branchFence = new BranchFence(runtime, topology, this::sendMapNotice);
         copier = new ShardCopier(
                 runtime,
                 topology,
@@ -177,7 +180,8 @@ public final class Membership {
             cleaner.dropReleasedShards();
             sendNoticeIfUnprobed();
         }
-        notifyFormerVotersIfNoMajority();
+        notifyFormerVoters();
+        branchFence.runTick();
         copier.advanceCopies();
         source.expireStreams();
     }
@@ -190,19 +194,35 @@ public final class Membership {
         }
     }
 
-    /** An operator could otherwise recover from the map and rows of such a node, which knows nothing of this one. */
-    private void notifyFormerVotersIfNoMajority() {
+    /**
+     * Nodes that were replaced while they were down know nothing of this one. An operator could recover from their rows, and
+     * enough of them form a majority under their old map.
+     */
+    private void notifyFormerVoters() {
         if (runtime.getNowNanos() < nextFormerVoterNoticeNanos) {
             return;
         }
         nextFormerVoterNoticeNanos = runtime.getNowNanos() + runtime.intervals().getRetryNanos();
-        List<String> addresses = ShardRecords.listFormerVoterAddresses(topology.getShardMap(), topology.getMemberId());
-        if (!addresses.isEmpty() && !topology.listVoterSets().stream().allMatch(VoterSet::hasLiveMajority)) {
-            NodeMessage notice = NodeMessage.newBuilder()
-                    .setMembership(MembershipMessage.newBuilder().setMapNotice(MapNotice.getDefaultInstance()))
-                    .build();
-            addresses.forEach(address -> messenger.sendToAddress(address, notice));
+        ShardMap shardMap = topology.getShardMap();
+        if (!topology.listVoterSets().stream().allMatch(VoterSet::hasLiveMajority)) {
+            ShardRecords.listFormerVoterAddresses(shardMap, topology.getMemberId())
+                    .forEach(this::sendMapNotice);
+        } else if (controller.isController() && shardMap.getRemovedAddressesCount() >= topology.getMajority()) {
+            shardMap.getRemovedAddressesList().forEach(this::sendMapNotice);
         }
+    }
+
+    private void sendMapNotice(String address) {
+        messenger.sendToAddress(
+                address,
+                NodeMessage.newBuilder()
+                        .setMembership(MembershipMessage.newBuilder().setMapNotice(MapNotice.getDefaultInstance()))
+                        .build());
+    }
+
+    /** Called for each frame, after this node has adopted its map if it can. */
+    public void checkForConflict(Frame frame) {
+        branchFence.recordFrame(frame);
     }
 
     private long getProbeTimeoutNanos() {

@@ -158,6 +158,7 @@ public final class Node implements CallHandler {
         }
         if (running != null) {
             running.receiveFrame(frame);
+            running.getMembership().checkForConflict(frame);
             if (startupCheck != null) {
                 startupCheck.observeFrame(frame, running.getShardMap());
             }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.membership.ShardMaps;
@@ -110,7 +111,6 @@ class MapConflictScenarioTest {
         script.runFor(40 * LEASE_NANOS);
 
         assertThat(listMemberIds(replacements)).isEqualTo(expectedIds);
-        // NEW
         assertThat(getStatus(systemMachines.get(A)).getConflictingMapAddressesList())
                 .contains(replacements.getFirst().createMember().getAddress());
 
@@ -127,7 +127,38 @@ class MapConflictScenarioTest {
         assertThat(groupIds).allMatch(id -> script.readCount(id, A) == 1);
         assertThat(getStatus(systemMachines.get(A)).getConflictingMapAddressesList())
                 .isEmpty();
-        // END
+    }
+
+    @Test
+    void onlyOneSideOfAConflictCommitsOnceTheSidesHaveMet() {
+        String groupId =
+                groupIds.stream().filter(this::isOnOtherMachines).findFirst().orElseThrow();
+        List<MachineData.Backup> oldDisks = otherMachines.stream()
+                .map(machine -> machine.getData().createBackup())
+                .toList();
+        List<Runnable> restarts = new ArrayList<>();
+        List<Machine> replacements = new ArrayList<>();
+        for (Machine replaced : otherMachines) {
+            restarts.add(replaced.killProcess());
+            replacements.add(replaceNode(replaced));
+        }
+        Runnable heal = script.addRule(LinkRule.isolateMachines(replacements));
+        for (int site : List.of(A, B, C)) {
+            restarts.add(otherMachines.get(site).getData().restoreBackup(oldDisks.get(site), false));
+        }
+        restoreSystemMachines();
+        restarts.forEach(Runnable::run);
+        script.runFor(20 * LEASE_NANOS);
+
+        heal.run();
+        script.runFor(20 * LEASE_NANOS);
+
+        assertThat(getStatus(otherMachines.get(A)).getState()).isEqualTo(NodeState.RUNNING);
+        assertThat(script.submit(getIndex(replacements.get(A)), script.createWrite(groupId))
+                        .awaitResponse()
+                        .hasError())
+                .as("whether the inactive side refuses a write")
+                .isTrue();
     }
 
     @Test

@@ -51,6 +51,30 @@ class OutdatedMapScenarioTest {
         assertThat(getStatus(removed).getState()).isEqualTo(NodeState.EMPTY);
     }
 
+    @Test
+    void replacedNodesThatFormAMajorityLearnOfTheirRemoval() {
+        ScriptedCluster script = startCluster(1);
+        List<Machine> replaced = script.cluster.getMachines();
+        List<MachineData.Backup> oldDisks = replaced.stream()
+                .map(machine -> machine.getData().createBackup())
+                .toList();
+        List<Runnable> restarts = Stream.of(A, B, C)
+                .map(site -> replaceMachine(script, script.getMachine(site), site + 1))
+                .toList();
+
+        for (int site : List.of(B, C)) {
+            replaced.get(site)
+                    .getData()
+                    .restoreBackup(oldDisks.get(site), false)
+                    .run();
+            restarts.get(site).run();
+        }
+        script.runFor(5 * LEASE_NANOS);
+
+        assertThat(replaced.subList(1, 3))
+                .allMatch(machine -> getStatus(machine).getState() == NodeState.EMPTY);
+    }
+
     private static ScriptedCluster startCluster(int nodesPerSite) {
         ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(nodesPerSite, nodesPerSite, nodesPerSite));
         script.cluster.startNodes();

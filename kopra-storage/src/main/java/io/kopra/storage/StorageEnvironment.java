@@ -14,7 +14,7 @@ public interface StorageEnvironment {
     StorageEnvironment SYSTEM = new StorageEnvironment() {};
 
     default WalDirectory openPageDirectory(Path path) {
-        return LocalWalDirectory.createForSyncedFiles(path);
+        return new PageDirectory(path, false);
     }
 
     default WalDirectory openWalDirectory(Path path, boolean usesDirectIo) {

@@ -1,10 +1,12 @@
 package io.kopra.cli.scalemodel;
 
+import io.kopra.storage.FileRange;
 import io.kopra.storage.wal.WalDirectory;
 import io.kopra.storage.wal.WalFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /** Reports each read and write to {@code meter}. The meter's delay replaces each sync, so the files do not survive a power loss. */
 record MeteredDirectory(WalDirectory directory, IoMeter meter) implements WalDirectory {
@@ -26,6 +28,18 @@ record MeteredDirectory(WalDirectory directory, IoMeter meter) implements WalDir
     @Override
     public void syncDirectory() {
         meter.simulateSync();
+    }
+
+    @Override
+    public void readRanges(List<FileRange> ranges, ObjIntConsumer<byte[]> sink) {
+        IoMeter.PendingRead read = meter.startReads(ranges.size());
+        directory.readRanges(
+                ranges.stream()
+                        .map(range ->
+                                new FileRange(((MeteredFile) range.file()).file(), range.offset(), range.sizeBytes()))
+                        .toList(),
+                sink);
+        meter.finishReads(read);
     }
 
     private record MeteredFile(WalFile file, IoMeter meter) implements WalFile {

@@ -4,6 +4,7 @@ import io.kopra.bench.store.ModelNode.DiskDelay;
 import io.kopra.bench.store.ModelNode.Mode;
 import io.kopra.bench.store.NodeSample.PageIo;
 import io.kopra.bench.store.ScaleModel;
+import io.kopra.storage.PageDirectory;
 import io.kopra.storage.StorageEnvironment;
 import io.kopra.storage.groupstore.GroupStoreSettings;
 import io.kopra.storage.wal.LocalWalDirectory;
@@ -42,7 +43,7 @@ final class ModelEnvironment implements StorageEnvironment {
 
     @Override
     public WalDirectory openPageDirectory(Path path) {
-        return new MeteredDirectory(new LocalWalDirectory(path, true), pageMeter);
+        return new MeteredDirectory(new PageDirectory(path, true), pageMeter);
     }
 
     @Override

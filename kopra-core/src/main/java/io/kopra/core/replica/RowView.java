@@ -48,12 +48,13 @@ public final class RowView implements RowReader, AutoCloseable {
         return overlay.readThrough(new StoredRows(ReadMode.BLOCKING, monitor)).scanRows(scan);
     }
 
-    /** Passes the rows from {@code startKey} on to {@code visitor} while it returns true. */
+    /** Passes the rows from {@code startKey} on to {@code visitor} while it returns true. It fills no cache. */
     public void visitRows(ByteString startKey, Predicate<Row> visitor) {
         for (ByteString nextKey = startKey; ; ) {
-            QueryResult page = scanRows(Scan.newBuilder()
-                    .setRange(KeyRange.newBuilder().setStart(nextKey))
-                    .build());
+            QueryResult page = createUncachedReader()
+                    .scanRows(Scan.newBuilder()
+                            .setRange(KeyRange.newBuilder().setStart(nextKey))
+                            .build());
             for (Row row : page.getRowsList()) {
                 if (!visitor.test(row)) {
                     return;
@@ -82,7 +83,7 @@ public final class RowView implements RowReader, AutoCloseable {
         };
     }
 
-    /** Like {@link #visitRows}. Unless the group has unwritten effects, it reads in place and fills no cache. */
+    /** Like {@link #visitRows}. Unless the group has unwritten effects, it reads in place. */
     public void visitUncachedRows(ByteString startKey, GroupRows.RowSink sink) {
         if (overlay.getEffectsCount() > 0) {
             visitRows(
@@ -105,7 +106,7 @@ public final class RowView implements RowReader, AutoCloseable {
         if (overlay.getEffectsCount() > 0) {
             return false;
         }
-        try (GroupRows rows = snapshot.openGroup(groupKey.toByteArray(), ReadMode.BLOCKING)) {
+        try (GroupRows rows = snapshot.openGroup(groupKey.toByteArray(), ReadMode.UNCACHED)) {
             rows.describeVersion(range.getStart().toByteArray(), range.getEnd().toByteArray(), sink);
             return true;
         }

@@ -9,14 +9,14 @@ enum Access {
     CACHE_ONLY,
     /** A miss reads the disk, and fills the cache. */
     BLOCKING,
-    /** A miss reads the disk. A checkpoint replaces most of what it reads, so nothing is cached. */
-    CHECKPOINT;
+    /** A miss reads the disk. For checkpoints and background scans, which must not evict what requests use. */
+    UNCACHED;
 
     static Access fromMode(ReadMode mode) {
         return switch (mode) {
             case CACHE_ONLY -> CACHE_ONLY;
             case BLOCKING -> BLOCKING;
-            case UNCACHED -> CHECKPOINT;
+            case UNCACHED -> UNCACHED;
         };
     }
 }

@@ -103,7 +103,7 @@ final class CheckpointWriter {
         output.treeSegments().finishSegment();
         output.logSegments().finishSegment();
         LeakedPages.freeLeakedPages(reader, previous, output.victimNumbers());
-        reader.segments().prepareChanges(batch, output.victimNumbers());
+        reader.segments.prepareChanges(batch, output.victimNumbers());
     }
 
     /** Called once the checkpoint is published. */
@@ -172,7 +172,7 @@ final class CheckpointWriter {
 
     private void deleteRanges(IndexTable table) throws IOException {
         for (KeyRange range : getTable(table).listDeletedRanges()) {
-            reader.segments().countStep();
+            reader.segments.countStep();
             batch.deleteRange(table, range);
         }
     }
@@ -181,7 +181,7 @@ final class CheckpointWriter {
         deleteRanges(table);
         RowCursor cursor = getTable(table).openCursor(false);
         for (cursor.seekKey(Keys.EMPTY); cursor.isValid; cursor.advanceRow()) {
-            reader.segments().countStep();
+            reader.segments.countStep();
             batch.writeValue(table, cursor.copyKey(), cursor.isTombstone() ? null : cursor.copyValueBytes());
         }
     }
@@ -200,13 +200,13 @@ final class CheckpointWriter {
     }
 
     private void writeGroup(GroupKey group, @Nullable MemtableRows writes, GroupWriter writer) throws IOException {
-        reader.segments().countStep();
+        reader.segments.countStep();
         boolean isInVictim = victimKeys.hasGroup(group);
         boolean isDeleted = memtable.isGroupDeleted(group, memtable.getPublishedBytes());
         if (writes == null && !isInVictim && !isDeleted) {
             return;
         }
-        GroupRoot previousRoot = roots.readRoot(group, previous, Access.CHECKPOINT);
+        GroupRoot previousRoot = roots.readRoot(group, previous, Access.UNCACHED);
         GroupRoot root = previousRoot;
         if (isDeleted) {
             writer.freeGroup(root);

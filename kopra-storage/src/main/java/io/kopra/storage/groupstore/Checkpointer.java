@@ -61,7 +61,7 @@ final class Checkpointer {
         this.roots = roots;
         this.reader = reader;
         this.spaceBudget = spaceBudget;
-        this.segments = reader.segments();
+        this.segments = reader.segments;
         int bufferBytes =
                 Math.clamp(settings.segmentBytes() & -WalFile.BLOCK_BYTES, WalFile.BLOCK_BYTES, MAX_WRITE_BUFFER_BYTES);
         this.deltaBuffer = BlockBuffer.allocateBlocks(bufferBytes);

@@ -22,7 +22,7 @@ final class GroupReader implements GroupRows {
     /** Closing the reader exits {@code gate}. */
     GroupReader(GroupSnapshot snapshot, PageReader reader, GroupKey group, Access access, ReadGate gate) {
         this.snapshot = snapshot;
-        this.reader = reader;
+        this.reader = access == Access.CACHE_ONLY ? reader : reader.copyReader();
         this.group = group;
         this.access = access;
         this.gate = gate;
@@ -54,6 +54,9 @@ final class GroupReader implements GroupRows {
         KeyRange range = new KeyRange(start, end);
         byte[] exitBound = range.getExitBound(isReverse);
         GroupRoot scannedRoot = getRoot();
+        if (access != Access.CACHE_ONLY) {
+            reader.readAhead(scannedRoot.listTopPages());
+        }
         try (MergeCursor cursor = new MergeCursor(layers, isReverse)) {
             for (PageRef delta : scannedRoot.deltas()) {
                 cursor.addOlderLayer(new TreeCursor(reader, access, delta, isReverse, exitBound));

@@ -37,6 +37,15 @@ record GroupRoot(List<PageRef> deltas, @Nullable PageRef tree) {
         return decodeRoot(ByteBuffer.wrap(encodedRoot), 0, encodedRoot.length);
     }
 
+    /** Returns the deltas, and then the top page of the tree. */
+    List<PageRef> listTopPages() {
+        List<PageRef> pages = new ArrayList<>(deltas);
+        if (tree != null) {
+            pages.add(tree);
+        }
+        return pages;
+    }
+
     byte[] encodeRoot() {
         if (tree == null) {
             return Keys.EMPTY;

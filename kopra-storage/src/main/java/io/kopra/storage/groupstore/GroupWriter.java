@@ -106,8 +106,8 @@ final class GroupWriter {
             isFold |= hasVictim || (mergesAll && tree.pageBytes() <= 2 * total.sizeBytes());
             // A read of an evicted group takes a file read for each page. The leaf is in memory now, and is small.
             isFold |= tree.pageBytes() + total.sizeBytes() <= pageBytes
-                    && reader.cache().isFull()
-                    && reader.cache().wasUsed(tree.address());
+                    && reader.cache.isFull()
+                    && reader.cache.wasUsed(tree.address());
             isCompleteFold = isFold;
         }
         List<PageRef> mergedDeltas = isFold ? deltas : deltas.subList(0, mergedCount);
@@ -116,7 +116,7 @@ final class GroupWriter {
         retainedWeight = 0;
         try (MergeCursor changes = new MergeCursor(writes == null ? List.of() : List.of(writes), false)) {
             for (PageRef delta : mergedDeltas) {
-                changes.addOlderLayer(new TreeCursor(reader, Access.CHECKPOINT, delta, false, null));
+                changes.addOlderLayer(new TreeCursor(reader, Access.UNCACHED, delta, false, null));
                 writer.freePage(delta);
             }
             changes.seekKey(Keys.EMPTY);
@@ -144,7 +144,7 @@ final class GroupWriter {
 
     /** Consumes the changes below {@code end}, unless it returns true. */
     private boolean hidesLargeRow(PageRef innerPage, byte @Nullable [] end, RowCursor changes) {
-        reader.segments().countStep();
+        reader.segments.countStep();
         // The next checkpoint will probably need the page again, so it enters the cache.
         try (Page page = reader.readPage(innerPage, Access.BLOCKING)) {
             while (changes.isBelow(end)) {
@@ -252,7 +252,7 @@ final class GroupWriter {
     private boolean collectAllVictimPaths(PageRef ref, Set<Long> addresses) {
         boolean isOnPath = writer.isVictim(ref);
         if (ref.level() > 0) {
-            try (Page page = reader.readPage(ref, Access.CHECKPOINT)) {
+            try (Page page = reader.readPage(ref, Access.UNCACHED)) {
                 for (int index = 0; index < page.getEntryCount(); index++) {
                     isOnPath |= collectAllVictimPaths(page.getChild(index), addresses);
                 }
@@ -269,7 +269,7 @@ final class GroupWriter {
                 keys.advanceRow();
             }
         } else if (keys.isBelow(end)) {
-            try (Page page = reader.readPage(ref, Access.CHECKPOINT)) {
+            try (Page page = reader.readPage(ref, Access.UNCACHED)) {
                 while (keys.isBelow(end)) {
                     int index = Math.max(0, page.findFloor(keys.copyKey()));
                     byte[] childEnd = index + 1 == page.getEntryCount() ? end : page.copyKey(index + 1);

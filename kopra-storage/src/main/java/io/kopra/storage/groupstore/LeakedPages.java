@@ -21,7 +21,7 @@ final class LeakedPages {
     /** Called after a checkpoint has moved its victims' pages. If one has live bytes left, it reads every inner page of the store. */
     static void freeLeakedPages(PageReader reader, Checkpoint previous, Set<Integer> victimNumbers) {
         LeakedPages scan = new LeakedPages(reader);
-        for (Segment segment : reader.segments().getLiveSegments()) {
+        for (Segment segment : reader.segments.getLiveSegments()) {
             if (victimNumbers.contains(segment.number) && segment.freedBytes.get() < segment.usage.liveBytes()) {
                 scan.reachableBytes.put(segment, 0);
             }
@@ -44,9 +44,9 @@ final class LeakedPages {
 
     private void countSubtree(PageRef ref) {
         reachableBytes.computeIfPresent(
-                reader.segments().getSegment(ref), (_, byteCount) -> byteCount + ref.storedBytes());
+                reader.segments.getSegment(ref), (_, byteCount) -> byteCount + ref.storedBytes());
         if (ref.level() > 0) {
-            try (Page page = reader.readPage(ref, Access.CHECKPOINT)) {
+            try (Page page = reader.readPage(ref, Access.UNCACHED)) {
                 for (int index = 0; index < page.getEntryCount(); index++) {
                     countSubtree(page.getChild(index));
                 }

@@ -6,17 +6,64 @@ import io.kopra.storage.DataDamageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads pages through the cache. Any thread may call it. A cache entry is a page's content, or its compressed record if it is shorter than that. */
-record PageReader(SegmentSet segments, BlockCache cache, Consumer<Throwable> failureListener) {
+/**
+ * Reads pages through the cache. A cache entry is a page's content, or its compressed record if it is shorter than that. Any
+ * thread may use a reader, but only one may use a reader that reads ahead.
+ */
+final class PageReader {
+    final SegmentSet segments;
+    final BlockCache cache;
+    private final Consumer<Throwable> failureListener;
+    private @Nullable ReadAheadBuffer readAheadBuffer;
+
+    PageReader(SegmentSet segments, BlockCache cache, Consumer<Throwable> failureListener) {
+        this.segments = segments;
+        this.cache = cache;
+        this.failureListener = failureListener;
+    }
+
+    /** Returns a reader on which the caller's thread may call {@link #readAhead}. */
+    PageReader copyReader() {
+        return new PageReader(segments, cache, failureListener);
+    }
+
+    /** Returns whether a read of {@code ref} would probably wait for the disk. */
+    boolean needsDiskRead(PageRef ref) {
+        return !cache.mayContain(ref.address()) && (readAheadBuffer == null || !readAheadBuffer.containsRecord(ref));
+    }
+
+    /** Reads those of {@code refs} together that are not in memory. The first are the most urgent. */
+    void readAhead(List<PageRef> refs) {
+        List<PageRef> missing = new ArrayList<>();
+        for (PageRef ref : refs) {
+            if (needsDiskRead(ref) && segments.hasSegment(ref)) {
+                missing.add(ref);
+            }
+        }
+        if (missing.size() > 1) {
+            if (readAheadBuffer == null) {
+                readAheadBuffer = new ReadAheadBuffer(segments);
+            }
+            readAheadBuffer.readRecords(missing);
+        }
+    }
+
+    /** Returns a verified record, which is valid until the thread's next read. */
+    ByteBuffer readRecord(PageRef ref) throws IOException {
+        ByteBuffer record = readAheadBuffer == null ? null : readAheadBuffer.findRecord(ref);
+        return record != null ? record : segments.getSegment(ref).readRecord(ref.getOffset(), ref.storedBytes());
+    }
     /** Returns the page, which the caller closes. */
     Page readPage(PageRef ref, Access access) {
-        if (access == Access.CHECKPOINT) {
+        if (access == Access.UNCACHED) {
             segments.countStep();
         }
-        PinnedBytes cached = cache.findEntry(ref.address(), access != Access.CHECKPOINT);
+        PinnedBytes cached = cache.findEntry(ref.address(), access != Access.UNCACHED);
         if (cached != null && cached.sizeBytes() == ref.pageBytes()) {
             Page page = new Page(cached);
             page.prefetchKeys();
@@ -96,7 +143,7 @@ record PageReader(SegmentSet segments, BlockCache cache, Consumer<Throwable> fai
                                 Keys.copyBytes(cachedRecord.buffer(), cachedRecord.offset(), cachedRecord.sizeBytes())),
                         ref.address());
             }
-            return decodePage(segments.getSegment(ref).readRecord(ref.getOffset(), ref.storedBytes()), ref);
+            return decodePage(readRecord(ref), ref);
         } catch (IOException e) {
             failure = new UncheckedIOException("Cannot read " + Segment.formatName(ref.getSegmentNumber()), e);
         } catch (DataDamageException e) {

@@ -53,6 +53,10 @@ record PageRef(long address, int storedBytes, int pageBytes, int level, int coun
         return (int) (address >>> Integer.SIZE);
     }
 
+    long getEndAddress() {
+        return address + storedBytes;
+    }
+
     int getOffset() {
         return (int) address;
     }

@@ -35,15 +35,13 @@ final class PageWriter {
         // At a follower only later checkpoints read the pages, and they can afford to decompress them.
         PageRef newestPage =
                 root.deltas().isEmpty() ? root.tree() : root.deltas().getFirst();
-        cachesRecords = isActive
-                && newestPage != null
-                && reader.cache().isFull()
-                && !reader.cache().wasUsed(newestPage.address());
+        cachesRecords =
+                isActive && newestPage != null && reader.cache.isFull() && !reader.cache.wasUsed(newestPage.address());
     }
 
     /** Names the leaf that the next leaves replace. If the cache has evicted it, it would evict those unread too. */
     void startLeaf(PageRef replacedLeaf) {
-        cachesLeaves = reader.cache().mayContain(replacedLeaf.address());
+        cachesLeaves = reader.cache.mayContain(replacedLeaf.address());
     }
 
     /** Returns the buffer to fill before {@link #finishPage}. */
@@ -63,13 +61,11 @@ final class PageWriter {
         long address = segments.appendPage(record, group, isDelta ? null : firstKey);
         leafBytes += level == 0 ? record.limit() : 0;
         boolean isNeededSoon = !isSplitOff && (level != 0 || cachesLeaves);
-        if (isGroupActive
-                && (level > 0 || !group.isShardLog())
-                && (isNeededSoon || reader.cache().hasSpareRoom())) {
+        if (isGroupActive && (level > 0 || !group.isShardLog()) && (isNeededSoon || reader.cache.hasSpareRoom())) {
             if (cachesRecords && record.limit() < contentBytes) {
-                reader.cache().putEntry(address, Keys.copyBytes(record, 0, record.limit()), record.limit());
+                reader.cache.putEntry(address, Keys.copyBytes(record, 0, record.limit()), record.limit());
             } else {
-                reader.cache().putEntry(address, content, contentBytes);
+                reader.cache.putEntry(address, content, contentBytes);
             }
         }
         return new PageRef(address, record.limit(), contentBytes, level, count);
@@ -93,17 +89,16 @@ final class PageWriter {
         if (!isVictim(ref)) {
             return ref;
         }
-        Segment victim = reader.segments().getSegment(ref);
+        Segment victim = reader.segments.getSegment(ref);
         victim.readAhead(ref.getOffset(), ref.storedBytes());
         ByteBuffer record = victim.readRecord(ref.getOffset(), ref.storedBytes());
         long address = selectTreeSegments().appendPage(record, group, firstKey);
-        try (PinnedBytes cached = reader.cache().findEntry(ref.address(), false)) {
+        try (PinnedBytes cached = reader.cache.findEntry(ref.address(), false)) {
             if (cached != null) {
-                reader.cache()
-                        .putEntry(
-                                address,
-                                Keys.copyBytes(cached.buffer(), cached.offset(), cached.sizeBytes()),
-                                cached.sizeBytes());
+                reader.cache.putEntry(
+                        address,
+                        Keys.copyBytes(cached.buffer(), cached.offset(), cached.sizeBytes()),
+                        cached.sizeBytes());
             }
         }
         freePage(ref);
@@ -112,9 +107,9 @@ final class PageWriter {
 
     /** Records that the new checkpoint does not refer to the page. Older ones can still read it. */
     void freePage(PageRef ref) {
-        reader.segments().countStep();
-        reader.segments().getSegment(ref).freedBytes.addAndGet(ref.storedBytes());
-        if (reader.cache().mayContain(ref.address())) {
+        reader.segments.countStep();
+        reader.segments.getSegment(ref).freedBytes.addAndGet(ref.storedBytes());
+        if (reader.cache.mayContain(ref.address())) {
             obsoleteAddresses.add(ref.address());
         }
     }
@@ -122,7 +117,7 @@ final class PageWriter {
     /** Reads only inner pages. */
     void freeSubtree(PageRef ref) {
         if (ref.level() > 0) {
-            try (Page page = reader.readPage(ref, Access.CHECKPOINT)) {
+            try (Page page = reader.readPage(ref, Access.UNCACHED)) {
                 for (int index = 0; index < page.getEntryCount(); index++) {
                     freeSubtree(page.getChild(index));
                 }
@@ -137,8 +132,8 @@ final class PageWriter {
         for (int start = 0; start < addresses.length; start += EVICTIONS_PER_PREFETCH) {
             long[] slice =
                     Arrays.copyOfRange(addresses, start, Math.min(addresses.length, start + EVICTIONS_PER_PREFETCH));
-            reader.cache().prefetchEntries(slice, slice.length);
-            Arrays.stream(slice).forEach(reader.cache()::removeEntry);
+            reader.cache.prefetchEntries(slice, slice.length);
+            Arrays.stream(slice).forEach(reader.cache::removeEntry);
         }
     }
 }

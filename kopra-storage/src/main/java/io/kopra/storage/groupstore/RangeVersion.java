@@ -28,10 +28,11 @@ record RangeVersion(PageReader reader, KeyRange range, PrimitiveSink sink) {
                 }
             }
         }
+        reader.readAhead(root.listTopPages());
         try (MergeCursor changes = new MergeCursor(memtables, false)) {
             root.deltas()
                     .forEach(delta ->
-                            changes.addOlderLayer(new TreeCursor(reader, Access.BLOCKING, delta, false, null)));
+                            changes.addOlderLayer(new TreeCursor(reader, Access.UNCACHED, delta, false, null)));
             for (changes.seekKey(range.start()); changes.isBelow(range.end()); changes.advanceRow()) {
                 if (changes.isTombstone()) {
                     putFields(Tag.TOMBSTONE, changes.copyKey());
@@ -50,7 +51,7 @@ record RangeVersion(PageReader reader, KeyRange range, PrimitiveSink sink) {
             putFields(Tag.LEAF, Longs.toByteArray(subtree.address()));
             return;
         }
-        try (Page page = reader.readPage(subtree, Access.BLOCKING)) {
+        try (Page page = reader.readPage(subtree, Access.UNCACHED)) {
             int endIndex = page.findCeiling(range.end());
             for (int index = Math.max(0, page.findFloor(range.start())); index < endIndex; index++) {
                 describeSubtree(page.getChild(index));

@@ -176,6 +176,7 @@ final class Segment {
     private synchronized void reopenFile(WalFile closedFile) throws IOException {
         if (file.equals(closedFile)) {
             openSegments.removeFile(closedFile);
+            closedFile.close();
             file = directory.openFile(formatName(number));
             openSegments.addFile(file);
         }

@@ -84,6 +84,14 @@ final class SegmentSet implements Closeable {
         return segment;
     }
 
+    WalDirectory getDirectory() {
+        return directory;
+    }
+
+    boolean hasSegment(PageRef ref) {
+        return segmentsByNumber.containsKey(ref.getSegmentNumber());
+    }
+
     List<Segment> getLiveSegments() {
         return Collections.unmodifiableList(liveSegments);
     }

@@ -67,7 +67,7 @@ final class TreeBuilder {
         }
         PageBuilder pending = getLevel(level);
         if (wouldMergePage(subtree)) {
-            try (Page page = reader.readPage(subtree, Access.CHECKPOINT)) {
+            try (Page page = reader.readPage(subtree, Access.UNCACHED)) {
                 pending.addEntries(page, 0, page.getEntryCount());
             }
             writer.freePage(subtree);

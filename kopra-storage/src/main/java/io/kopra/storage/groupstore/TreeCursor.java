@@ -1,10 +1,18 @@
 package io.kopra.storage.groupstore;
 
+import io.kopra.api.Limits;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over a B-tree, or over a delta, which is like a tree of one leaf. It pins the pages of its current path. */
 final class TreeCursor extends RowCursor {
+    /** A request's first miss reads one more leaf, since a page of rows often spans two. */
+    private static final int FIRST_REQUEST_ROW_COUNT = 1;
+
+    private static final int READ_AHEAD_GROWTH_FACTOR = 4;
+
     private final PageReader reader;
     private final Access access;
     private final PageRef root;
@@ -14,6 +22,8 @@ final class TreeCursor extends RowCursor {
     private final @Nullable Page[] pages;
 
     private final int[] indexes;
+    /** The rows that the next miss reads beyond its own leaf. */
+    private long readAheadRowCount;
 
     /** The cursor may end early rather than read a page that lies beyond {@code exitBound}. */
     TreeCursor(PageReader reader, Access access, PageRef root, boolean isReverse, byte @Nullable [] exitBound) {
@@ -24,6 +34,7 @@ final class TreeCursor extends RowCursor {
         this.exitBound = exitBound;
         this.pages = new Page[Math.max(0, root.level()) + 1];
         this.indexes = new int[pages.length];
+        this.readAheadRowCount = access == Access.BLOCKING ? FIRST_REQUEST_ROW_COUNT : Limits.DEFAULT_PAGE_ROWS;
     }
 
     @Override
@@ -32,7 +43,7 @@ final class TreeCursor extends RowCursor {
         Page page = pages[level] == null ? openPage(level, root) : getPage(level);
         for (; level > 0; level--) {
             indexes[level] = Math.max(0, isReverse ? page.findCeiling(bound) - 1 : page.findFloor(bound));
-            page = openPage(level - 1, page.getChild(indexes[level]));
+            page = openChild(level);
         }
         indexes[0] = page.findCeiling(bound) - (isReverse ? 1 : 0);
         loadRow();
@@ -66,7 +77,7 @@ final class TreeCursor extends RowCursor {
             return false;
         }
         for (; level > 0; level--) {
-            Page child = openPage(level - 1, getPage(level).getChild(indexes[level]));
+            Page child = openChild(level);
             indexes[level - 1] = isReverse ? child.getEntryCount() - 1 : 0;
         }
         return true;
@@ -78,6 +89,39 @@ final class TreeCursor extends RowCursor {
 
     private Page getPage(int level) {
         return Objects.requireNonNull(pages[level]);
+    }
+
+    private Page openChild(int level) {
+        PageRef child = getPage(level).getChild(indexes[level]);
+        if (level == 1 && access != Access.CACHE_ONLY && reader.needsDiskRead(child)) {
+            readLeavesAhead(getPage(level), child);
+        }
+        return openPage(level - 1, child);
+    }
+
+    private void readLeavesAhead(Page parent, PageRef firstLeaf) {
+        List<PageRef> leaves = new ArrayList<>(List.of(firstLeaf));
+        long rowCount = 0;
+        long pageBytes = 0;
+        int step = isReverse ? -1 : 1;
+        for (int index = indexes[1] + step;
+                index >= 0
+                        && index < parent.getEntryCount()
+                        && rowCount < readAheadRowCount
+                        && pageBytes < Limits.MAX_PAGE_BYTES;
+                index += step) {
+            if (exitBound != null
+                    && (isReverse
+                            ? parent.compareKey(index + 1, exitBound) <= 0
+                            : parent.compareKey(index, exitBound) >= 0)) {
+                break;
+            }
+            leaves.add(parent.getChild(index));
+            rowCount += leaves.getLast().count();
+            pageBytes += leaves.getLast().pageBytes();
+        }
+        reader.readAhead(leaves);
+        readAheadRowCount = Math.max(readAheadRowCount, READ_AHEAD_GROWTH_FACTOR * rowCount);
     }
 
     private Page openPage(int level, PageRef ref) {

@@ -64,12 +64,12 @@ final class TreeUpdate {
 
     /** A moved page is listed with its first key, which no parent has in this case. Only a changed one is compressed again. */
     private void moveRootLeaf(PageRef root) throws IOException {
-        reader.segments().getSegment(root).readAhead(root.getOffset(), root.storedBytes());
+        reader.segments.getSegment(root).readAhead(root.getOffset(), root.storedBytes());
         if (changes.isValid) {
             rewritePage(root, null);
             return;
         }
-        try (Page page = reader.readPage(root, Access.CHECKPOINT)) {
+        try (Page page = reader.readPage(root, Access.UNCACHED)) {
             updateSubtree(root, page.copyKey(0), null);
         }
     }
@@ -106,7 +106,7 @@ final class TreeUpdate {
     }
 
     private void rewritePage(PageRef ref, byte @Nullable [] end) throws IOException {
-        try (Page page = reader.readPage(ref, Access.CHECKPOINT)) {
+        try (Page page = reader.readPage(ref, Access.UNCACHED)) {
             if (ref.level() == 0) {
                 writer.startLeaf(ref);
                 if (builder.isOversizedLeaf(ref) && tryShareLeaf(ref, page.copyKey(0), end)) {

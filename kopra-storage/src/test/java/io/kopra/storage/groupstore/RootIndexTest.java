@@ -40,7 +40,7 @@ class RootIndexTest {
         // A root that is not cached is empty at this checkpoint. Only a full bucket may have displaced one.
         Checkpoint emptyCheckpoint = new Checkpoint(0, new MemoryIndex().openView());
         assertThat(groupKeys.stream()
-                        .map(key -> roots.readRoot(new GroupKey(key.toByteArray()), emptyCheckpoint, Access.CHECKPOINT))
+                        .map(key -> roots.readRoot(new GroupKey(key.toByteArray()), emptyCheckpoint, Access.UNCACHED))
                         .filter(GroupRoot.EMPTY::equals)
                         .count())
                 .isLessThan(100);

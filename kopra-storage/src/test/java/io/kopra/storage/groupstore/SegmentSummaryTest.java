@@ -28,8 +28,7 @@ class SegmentSummaryTest {
         StoreFixture fixture = createFixture(SEGMENT_BYTES, 8 << 20);
         putRows(fixture);
 
-        List<Segment> segments =
-                new StoredPages(fixture, GROUP_KEY).reader.segments().getLiveSegments();
+        List<Segment> segments = new StoredPages(fixture, GROUP_KEY).reader.segments.getLiveSegments();
         for (Segment segment : segments) {
             assertThat(segment.readSummaryContentBytes()).isLessThan(SEGMENT_BYTES / 16 + 2 * KEY_BYTES);
         }
@@ -48,7 +47,7 @@ class SegmentSummaryTest {
         putRows(fixture);
         Segment segment = new StoredPages(fixture, GROUP_KEY)
                 .reader
-                .segments()
+                .segments
                 .getLiveSegments()
                 .getFirst();
         assertThat(segment.readSummaryContentBytes()).isGreaterThan(10 * MEMTABLE_BYTES);

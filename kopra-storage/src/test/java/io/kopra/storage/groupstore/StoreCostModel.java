@@ -40,7 +40,7 @@ public final class StoreCostModel implements WalDirectory {
     private static final int LOADED_ROW_COUNT = 1_300;
     private static final int COMMITS_PER_PERIOD = 648;
     private static final int REAL_COMMITS_PER_CHECKPOINT = 75_000;
-private static final int ACCOUNT = 0;
+    private static final int ACCOUNT = 0;
     private static final int CHANGES = 1;
     private static final int LOCATIONS = 2;
     private static final int FIRST_FOLDER = 3;
@@ -54,7 +54,7 @@ private static final int ACCOUNT = 0;
     private final List<Group> groups = new ArrayList<>();
     private final Layout layout;
     private final int scaleFactor;
-private final int commitsPerCheckpoint;
+    private final int commitsPerCheckpoint;
     private GroupStore store;
     private Instant now = Instant.EPOCH;
     private long sequence;
@@ -64,15 +64,18 @@ private final int commitsPerCheckpoint;
     private long writeNanos;
 
     private StoreCostModel(Layout layout, int scaleFactor, int checkpointScaleFactor) {
- this.commitsPerCheckpoint = REAL_COMMITS_PER_CHECKPOINT / checkpointScaleFactor;
+        this.commitsPerCheckpoint = REAL_COMMITS_PER_CHECKPOINT / checkpointScaleFactor;
         this.layout = layout;
         this.scaleFactor = scaleFactor;
     }
 
     public static void main(String[] arguments) throws IOException {
-        StoreCostModel model = new StoreCostModel(Layout.valueOf(arguments[0]), Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+        StoreCostModel model = new StoreCostModel(
+                Layout.valueOf(arguments[0]), Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
         GroupStoreSettings realSettings = GroupStoreSettings.fromMemory(8L << 30);
-        GroupStoreSettings settings = realSettings.divideSizes(Integer.parseInt(arguments[2])).withCacheBytes(realSettings.cacheBytes() / model.scaleFactor);
+        GroupStoreSettings settings = realSettings
+                .divideSizes(Integer.parseInt(arguments[2]))
+                .withCacheBytes(realSettings.cacheBytes() / model.scaleFactor);
         model.openStore(settings.withMemtableBytes(32 << 20));
         model.loadGroups();
         model.openStore(settings.withErasurePeriod(Duration.ofMillis(Long.MAX_VALUE)));
@@ -90,7 +93,8 @@ private final int commitsPerCheckpoint;
         if (store != null) {
             store.close();
         }
-        store = GroupStore.open(settings, new StoreResources(this, index, MemorySource.HEAP, () -> now, Runnable::run, _ -> {}));
+        store = GroupStore.open(
+                settings, new StoreResources(this, index, MemorySource.HEAP, () -> now, Runnable::run, _ -> {}));
     }
 
     private void loadGroups() throws IOException {
@@ -109,21 +113,30 @@ private final int commitsPerCheckpoint;
         double commitCount = COMMITS_PER_PERIOD * groups.size();
         for (int count = 0; count < commitCount; count++) {
             now = now.plusMillis(scaleFactor * 1_000L / 2_250);
-            groups.get(random.nextInt(random.nextDouble() < 0.3 ? groups.size() / 100 : groups.size())).runTransaction();
+            groups.get(random.nextInt(random.nextDouble() < 0.3 ? groups.size() / 100 : groups.size()))
+                    .runTransaction();
         }
         long requestReadCount = readCount - checkpointReadCount;
         readCount = 0;
         long[] rowBytes = {0};
         try (StoreSnapshot snapshot = store.acquireSnapshot()) {
-            groups.forEach(group -> snapshot.scanRows(group.key, ByteString.EMPTY, StoreKeys.GROUP_END, false, ReadMode.UNCACHED, (key, value) -> {
-                rowBytes[0] += key.size() + value.size();
-                return true;
-            }));
+            groups.forEach(group -> snapshot.scanRows(
+                    group.key, ByteString.EMPTY, StoreKeys.GROUP_END, false, ReadMode.UNCACHED, (key, value) -> {
+                        rowBytes[0] += key.size() + value.size();
+                        return true;
+                    }));
         }
         System.out.printf(
                 "%s written_kb=%.2f checkpoint_reads=%.2f request_reads=%.2f write_us=%.1f space=%.2f file_mb=%d files=%d scan_reads_per_mb=%.0f%n",
-                label, writtenBytes / 1e3 / commitCount, checkpointReadCount / commitCount, requestReadCount / commitCount,
-                writeNanos / 1e3 / commitCount, (double) store.getFileBytes() / rowBytes[0], store.getFileBytes() >> 20, files.size(), readCount * 1e6 / rowBytes[0]);
+                label,
+                writtenBytes / 1e3 / commitCount,
+                checkpointReadCount / commitCount,
+                requestReadCount / commitCount,
+                writeNanos / 1e3 / commitCount,
+                (double) store.getFileBytes() / rowBytes[0],
+                store.getFileBytes() >> 20,
+                files.size(),
+                readCount * 1e6 / rowBytes[0]);
     }
 
     private void deleteGroups() throws IOException {
@@ -135,7 +148,9 @@ private final int commitsPerCheckpoint;
             group.commitEffects();
         }
         store.writeCheckpoint();
-        System.out.printf("deletion reads_per_group=%d us_per_group=%d files=%d%n", readCount / groups.size(), (measureThreadNanos() - startNanos) / 1_000 / groups.size(), files.size());
+        System.out.printf(
+                "deletion reads_per_group=%d us_per_group=%d files=%d%n",
+                readCount / groups.size(), (measureThreadNanos() - startNanos) / 1_000 / groups.size(), files.size());
     }
 
     private static long measureThreadNanos() {
@@ -143,7 +158,8 @@ private final int commitsPerCheckpoint;
     }
 
     private static ByteString createKey(int table, int number) {
-        return ByteString.copyFrom(new byte[] {1, 21, (byte) table}).concat(ByteString.copyFrom(Ints.toByteArray(number)));
+        return ByteString.copyFrom(new byte[] {1, 21, (byte) table})
+                .concat(ByteString.copyFrom(Ints.toByteArray(number)));
     }
 
     private final class Group {
@@ -217,7 +233,8 @@ private final int commitsPerCheckpoint;
         private void putRow(int table, int number, int valueBytes) {
             byte[] randomBytes = new byte[valueBytes / 2];
             random.nextBytes(randomBytes);
-            effects.addMutations(Mutations.createPut(createKey(table, number), ByteString.copyFrom(Arrays.copyOf(randomBytes, valueBytes))));
+            effects.addMutations(Mutations.createPut(
+                    createKey(table, number), ByteString.copyFrom(Arrays.copyOf(randomBytes, valueBytes))));
         }
 
         private void deleteRow(int table, int number) {
@@ -230,7 +247,10 @@ private final int commitsPerCheckpoint;
             effects.addMutations(mutation);
         }
 
-        private void readRow(int table, int number) { if (layout == Layout.MAIL_FOLLOWER) { return; }
+        private void readRow(int table, int number) {
+            if (layout == Layout.MAIL_FOLLOWER) {
+                return;
+            }
             try (StoreSnapshot snapshot = store.acquireSnapshot()) {
                 if (snapshot.getRow(key, createKey(table, number), ReadMode.BLOCKING) == null) {
                     throw new AssertionError("Missing row: table=%d, number=%d".formatted(table, number));
@@ -239,7 +259,8 @@ private final int commitsPerCheckpoint;
         }
 
         void commitEffects() throws IOException {
-            List<StoreWrite> writes = List.of(new StoreWrite.ApplyEffects(key, effects.build().toByteString()));
+            List<StoreWrite> writes =
+                    List.of(new StoreWrite.ApplyEffects(key, effects.build().toByteString()));
             effects.clear();
             checkpointReadCount -= readCount;
             writeNanos -= measureThreadNanos();

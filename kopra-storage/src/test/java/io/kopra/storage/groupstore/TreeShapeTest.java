@@ -158,7 +158,7 @@ class TreeShapeTest {
 
     private static void checkSubtree(PageReader reader, PageRef ref, boolean isLastOfLevel) {
         if (ref.level() > 0) {
-            try (Page page = reader.readPage(ref, Access.CHECKPOINT)) {
+            try (Page page = reader.readPage(ref, Access.UNCACHED)) {
                 int childCount = page.getEntryCount();
                 assertThat(childCount).as("children of %s", ref).isGreaterThanOrEqualTo(isLastOfLevel ? 1 : 2);
                 for (int index = 0; index < childCount; index++) {

@@ -71,8 +71,11 @@ final class OutageDriver implements AutoCloseable {
         } else if (!isFaultDue && isFaultActive) {
             endFault();
         }
-        boolean isThrottled = target instanceof SingleNode && options.nodeFault == NodeFault.THROTTLE;
-        return isFaultActive && !isThrottled ? target : null;
+        return isFaultActive && !throttlesNode() ? target : null;
+    }
+
+    boolean throttlesNode() {
+        return target instanceof SingleNode && options.nodeFault == NodeFault.THROTTLE;
     }
 
     /** Ends a fault that this driver has injected. */

@@ -6,6 +6,7 @@ import io.kopra.bench.measure.OutageTarget;
 import io.kopra.bench.measure.Recorder;
 import io.kopra.bench.measure.ReturnPeriods;
 import io.kopra.bench.measure.RoundTrips;
+import io.kopra.bench.measure.ServingSites;
 import io.kopra.bench.measure.Topology;
 import io.kopra.bench.report.CpuUsage;
 import io.kopra.bench.report.OutageReport;
@@ -204,6 +205,11 @@ final class TrafficPhase {
                         failedTarget instanceof OutageTarget.SingleNode node
                                 ? new Traffic.FailedNode(node, new Topology(roundTrips, darkSites | 1 << node.site()))
                                 : null);
+        if (outage != null) {
+            ServingSites servingSites = new ServingSites(context.shardMap(), snapshot);
+            outage.getObserver().setServingSites(servingSites);
+            context.traffic().setBudgetSites(outage.throttlesNode() ? servingSites : null);
+        }
         return darkSiteNames;
     }
 

@@ -24,6 +24,7 @@ import io.kopra.cli.command.MailServerCommand;
 import io.kopra.cli.command.NodeCommand;
 import io.kopra.cli.command.PutCommand;
 import io.kopra.cli.command.ScanCommand;
+import io.kopra.cli.command.SiteCommand;
 import io.kopra.cli.command.StartCommand;
 import io.kopra.cli.command.StatusCommand;
 import io.kopra.cli.command.VerifyCommand;
@@ -69,6 +70,7 @@ public final class Main {
             StartCommand.class,
             InitCommand.class,
             NodeCommand.class,
+            SiteCommand.class,
             BackupCommand.class,
             BenchCommand.class,
             BenchMergeCommand.class,

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the stall and the catch-up of the outage of a site or a node. The filter is thread-safe; one thread calls the rest. */
@@ -21,6 +22,9 @@ public final class OutageObserver implements Recorder.Filter {
     private final LongAccumulator otherStallMicros = new LongAccumulator(Math::max, 0);
     private final LatencyCounter isolatedTraffic = new LatencyCounter();
     private final LatencyCounter catchUpTraffic = new LatencyCounter();
+    private final LongAdder faultTransactionCount = new LongAdder();
+    private final LongAdder awayTransactionCount = new LongAdder();
+    private volatile @Nullable ServingSites servingSites;
     private volatile @Nullable Long cutNanos;
     private volatile @Nullable Long isolatedNanos;
     private volatile @Nullable Long healNanos;
@@ -47,6 +51,10 @@ public final class OutageObserver implements Recorder.Filter {
 
     public void setReturnPeriods(ReturnPeriods returnPeriods) {
         this.returnPeriods = returnPeriods;
+    }
+
+    public void setServingSites(ServingSites servingSites) {
+        this.servingSites = servingSites;
     }
 
     /** Records the first cut and the first heal after it. */
@@ -122,6 +130,12 @@ public final class OutageObserver implements Recorder.Filter {
             boolean hasFailedHome = arrival.homeSite() == target.site() && target.storesGroup(arrival.groupId());
             (hasFailedHome ? siteStallMicros : otherStallMicros).accumulate(latencyMicros);
         }
+        ServingSites sites = servingSites;
+        if (isCut && sites != null) {
+            faultTransactionCount.increment();
+            awayTransactionCount.add(
+                    sites.getServingSite(arrival.groupId(), arrival.homeSite()) == arrival.homeSite() ? 0 : 1);
+        }
         return true;
     }
 
@@ -137,6 +151,7 @@ public final class OutageObserver implements Recorder.Filter {
                     computeSeconds(measuredStartNanos, healNanos),
                     siteStallMicros.get() / 1e6,
                     otherStallMicros.get() / 1e6,
+                    (double) awayTransactionCount.sum() / Math.max(1, faultTransactionCount.sum()),
                     computeCpuRatios(measuredStartNanos, cpuMeter),
                     peakLaggingGroupCount,
                     countRepairedGroups(),

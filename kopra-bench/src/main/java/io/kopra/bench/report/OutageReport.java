@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param node the node of {@code site} that failed, or null if the site was cut off
  * @param stallSeconds the highest latency of a group whose home has failed, without the requests to an isolated site
  * @param otherGroupsStallSeconds the same for the other groups, including those that {@code site} read locally
+ * @param awayFromHomeFraction the transactions during the fault that another site than the group's home served
  * @param nodeCpuRatios by node other than {@code node}, its CPU use during the fault divided by that in the measured time before it
  * @param peakLaggingGroupCount the site's highest estimate, which counts a group once for each unread change
  * @param repairedGroupCount the groups that the site found to be behind during the catch-up
@@ -27,6 +28,7 @@ public record OutageReport(
         @Nullable Double healSecond,
         double stallSeconds,
         double otherGroupsStallSeconds,
+        double awayFromHomeFraction,
         Map<String, Double> nodeCpuRatios,
         long peakLaggingGroupCount,
         long repairedGroupCount,

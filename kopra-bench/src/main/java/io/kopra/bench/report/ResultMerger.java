@@ -117,6 +117,10 @@ public final class ResultMerger {
                         .mapToDouble(OutageReport::otherGroupsStallSeconds)
                         .max()
                         .orElseThrow(),
+                parts.stream()
+                        .mapToDouble(OutageReport::awayFromHomeFraction)
+                        .average()
+                        .orElseThrow(),
                 first.nodeCpuRatios(),
                 first.peakLaggingGroupCount(),
                 first.repairedGroupCount(),

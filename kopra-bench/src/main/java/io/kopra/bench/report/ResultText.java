@@ -162,6 +162,7 @@ public final class ResultText {
             appendText(
                     "Longest stall: %.2f s for its groups, %.2f s for the others%n",
                     outage.stallSeconds(), outage.otherGroupsStallSeconds());
+            appendText("Served away from home during the fault: %.1f%%%n", 100 * outage.awayFromHomeFraction());
             outage.nodeCpuRatios().entrySet().stream()
                     .max(Map.Entry.comparingByValue())
                     .ifPresent(node ->

@@ -7,6 +7,7 @@ import io.kopra.bench.measure.Findings;
 import io.kopra.bench.measure.Operation;
 import io.kopra.bench.measure.OutageTarget;
 import io.kopra.bench.measure.Recorder;
+import io.kopra.bench.measure.ServingSites;
 import io.kopra.bench.measure.Topology;
 import io.kopra.client.CommitOutcome;
 import io.kopra.client.CommitOutcome.Committed;
@@ -31,6 +32,7 @@ public final class Traffic {
     private volatile Topology topology;
     private volatile @Nullable FailedNode failedNode;
     private volatile int evacuatedSite = -1;
+    private volatile @Nullable ServingSites budgetSites;
 
     /** A node that is down, and the topology of the groups that it stores. */
     public record FailedNode(OutageTarget.SingleNode node, Topology topology) {}
@@ -56,6 +58,11 @@ public final class Traffic {
 
     public void setFailedNode(@Nullable FailedNode failedNode) {
         this.failedNode = failedNode;
+    }
+
+    /** Computes each budget as if the group's home were its site in {@code budgetSites}, unless that is null. */
+    public void setBudgetSites(@Nullable ServingSites budgetSites) {
+        this.budgetSites = budgetSites;
     }
 
     /** Sends most users of {@code site} to its successor while it is dark, as a load balancer would. */
@@ -106,13 +113,15 @@ public final class Traffic {
             int homeSite,
             BudgetClass budgetClass) {
         recorder.beginTransaction(budgetClass);
+        ServingSites servingSites = budgetSites;
+        int budgetSite = servingSites == null ? homeSite : servingSites.getServingSite(groupId, homeSite);
         return new Arrival(
                 operation,
                 arrivalNanos,
                 clientSite,
                 homeSite,
                 budgetClass,
-                getTopology(groupId).computeBudgetMicros(budgetClass, clientSite, homeSite),
+                getTopology(groupId).computeBudgetMicros(budgetClass, clientSite, budgetSite),
                 groupId);
     }
 

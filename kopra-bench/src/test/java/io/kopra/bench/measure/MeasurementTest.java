@@ -8,6 +8,7 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.Succession;
 import io.kopra.bench.BenchOptions;
 import io.kopra.bench.report.CpuUsage;
 import io.kopra.bench.report.LatencySummary;
@@ -15,6 +16,7 @@ import io.kopra.bench.report.OutageReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MeasurementTest {
@@ -118,6 +120,15 @@ class MeasurementTest {
         OutageObserver observer =
                 new OutageObserver(OutageTarget.findNode(shardMap.build(), "a2"), 2, recorder, findings);
         recorder.setFilter(observer);
+        NodeStatus status = NodeStatus.newBuilder()
+                .addSuccessions(Succession.newBuilder()
+                        .setHomeSite("a")
+                        .setServingSite("b")
+                        .setFirstShard(1)
+                        .setEndShard(2))
+                .build();
+        shardMap.addSitesBuilder().setName("b");
+        observer.setServingSites(new ServingSites(shardMap.build(), new ClusterSnapshot(0, List.of(status), 0)));
         observer.observeSite(true, SECOND);
         for (String groupId : List.of("g1", "g2", "g3", "g4")) {
             Arrival arrival = new Arrival(Operation.DELIVER, SECOND, 0, 0, BudgetClass.WRITE, 0, groupId);
@@ -131,6 +142,11 @@ class MeasurementTest {
         OutageReport report = observer.createReport(0, meter);
         assertThat(List.of(report.stallSeconds(), report.otherGroupsStallSeconds()))
                 .containsExactly(2.0, 1.0);
+        assertThat(report.awayFromHomeFraction())
+                .isEqualTo(Stream.of("g1", "g2", "g3", "g4")
+                        .mapToInt(groupId -> Shards.computeShard(groupId, 2))
+                        .average()
+                        .orElseThrow());
         assertThat(report.nodeCpuRatios()).containsOnlyKeys("a1").containsValue(1.5);
         assertThat(recorder.drainTotals().total().count()).isEqualTo(4);
     }

@@ -40,6 +40,7 @@ class PeriodSummaryTest {
                 healSecond,
                 0,
                 0,
+                0,
                 Map.of(),
                 0,
                 0,

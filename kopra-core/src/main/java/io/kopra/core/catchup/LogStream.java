@@ -6,6 +6,7 @@ import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Standby;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupLog;
 import io.kopra.core.proto.LogCursor;
@@ -320,13 +321,15 @@ public final class LogStream {
         });
     }
 
-    /** Avoids the peers that are catching up themselves, and then the successor, which has the most live traffic. */
+    /** Avoids the peers that are catching up themselves, then those that leaders have skipped, and then the successor, which has the most live traffic. */
     private List<Peer> listSources(ShardSlice slice) {
         int laterShardCount = topology.getShardMap().getShardsCount() - slice.endShard();
         int successorSite = terms.getHolderSite(slice.firstShard(), topology.getSite());
         List<Peer> caughtUpPeers = preferPeers(
                 slice.listAvailablePeers(), peer -> peer.getLastHeartbeat().getStandbyShardCount() <= laterShardCount);
-        return preferPeers(caughtUpPeers, peer -> peer.getSite() != successorSite);
+        int completeSites = slice.voters().findSitesWithAllEntries();
+        List<Peer> completePeers = preferPeers(caughtUpPeers, peer -> SiteSets.contains(completeSites, peer.getSite()));
+        return preferPeers(completePeers, peer -> peer.getSite() != successorSite);
     }
 
     private static List<Peer> preferPeers(List<Peer> peers, Predicate<Peer> isPreferred) {

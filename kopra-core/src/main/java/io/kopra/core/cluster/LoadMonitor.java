@@ -46,6 +46,7 @@ public final class LoadMonitor {
     public static final int RATE_WINDOW_TICKS = 5;
 
     private static final int MAX_SPARE_CPU_PERCENT = 75;
+    private static final int SATURATED_CPU_PERCENT = 85;
 
     private record Totals(long timeNanos, long cpuNanos, long requestCount) {}
 
@@ -80,6 +81,9 @@ public final class LoadMonitor {
 
     /** Likewise, for the ticks in which requests were backlogged or were refused for overload. */
     private int overloadedTicks;
+
+    /** Those of them that this node has caused itself. A leader also refuses writes because of its voters. */
+    private int saturatedTicks;
 
     private long refusalCount;
 
@@ -195,9 +199,9 @@ public final class LoadMonitor {
         return countTicks(lateTicks, tickCount);
     }
 
-    /** Returns in how many of the latest {@code tickCount} ticks requests were backlogged or refused. */
-    public int countOverloadedTicks(int tickCount) {
-        return countTicks(overloadedTicks, tickCount);
+    /** Returns in how many of the latest {@code tickCount} ticks this node could not keep up with its requests. */
+    public int countSaturatedTicks(int tickCount) {
+        return countTicks(saturatedTicks, tickCount);
     }
 
     private static int countTicks(int tickBits, int tickCount) {
@@ -226,20 +230,25 @@ public final class LoadMonitor {
                 ? 0
                 : Math.clamp((nowNanos - nextTickNanos) / tickNanos, 0, MAX_SKIPPED_TICKS);
         nextTickNanos = nowNanos + tickNanos;
+        boolean isSyncSlow = syncWaitNanos.getAsLong() > MAX_SYNC_WAIT_NANOS;
         boolean isLate = requestDelays.finishTick()
                 || skippedTickCount > 0
-                || syncWaitNanos.getAsLong() > MAX_SYNC_WAIT_NANOS
+                || isSyncSlow
                 || 2 * lateLinkCount > topology.getPeers().size();
         long previousRefusalCount = refusalCount;
         refusalCount = runtime.events().getCount(EventCounts.Event.OVERLOAD_REFUSALS);
-        boolean isOverloaded =
-                backlogDelays.finishTick() || skippedTickCount > 0 || refusalCount > previousRefusalCount;
+        boolean hasRefused = refusalCount > previousRefusalCount;
+        boolean isSaturated = backlogDelays.finishTick()
+                || skippedTickCount > 0
+                || (hasRefused && (isSyncSlow || ownReport.getLoopCpuPercent() >= SATURATED_CPU_PERCENT));
         for (int index = 0; index <= skippedTickCount; index++) {
             lateTicks = (lateTicks << 1) | (isLate ? 1 : 0);
-            overloadedTicks = (overloadedTicks << 1) | (isOverloaded ? 1 : 0);
+            overloadedTicks = (overloadedTicks << 1) | (isSaturated || hasRefused ? 1 : 0);
+            saturatedTicks = (saturatedTicks << 1) | (isSaturated ? 1 : 0);
         }
         ownReport = sampleRates()
-                .setIsBacklogged(countOverloadedTicks(2) > 0)
+                .setIsSaturated(countSaturatedTicks(WINDOW_TICKS) >= MIN_OVERLOADED_TICKS)
+                .setIsBacklogged(countSaturatedTicks(2) > 0)
                 .setLateTickCount(countLateTicks(WINDOW_TICKS))
                 .setIsOverloaded(countTicks(overloadedTicks, WINDOW_TICKS) >= MIN_OVERLOADED_TICKS)
                 .setIsStarting(runtime.getNowNanos() - startNanos

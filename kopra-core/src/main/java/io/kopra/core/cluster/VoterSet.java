@@ -207,6 +207,25 @@ public final class VoterSet {
         return findMinimumSite(candidates, site -> getDistanceMicros(fromSite, site));
     }
 
+    /** Returns the majority of the voters that is nearest to {@code fromSite} among {@code candidates}, or all of those if they are fewer. */
+    public int findNearestMajority(int fromSite, int candidates) {
+        int sites = candidates;
+        while (SiteSets.countSites(sites) > getMajority()) {
+            sites = SiteSets.remove(sites, findMinimumSite(sites, site -> -getDistanceMicros(fromSite, site)));
+        }
+        return sites;
+    }
+
+    /** Returns the other sites that every leader sends its entries to while only this node is absent. */
+    public int findSitesWithAllEntries() {
+        int otherSites = SiteSets.remove(getVotingSites(), ownSite);
+        int sites = otherSites;
+        for (int leaderSite = 0; leaderSite < peers.length; leaderSite++) {
+            sites &= SiteSets.contains(otherSites, leaderSite) ? findNearestMajority(leaderSite, otherSites) : sites;
+        }
+        return sites;
+    }
+
     /** Returns the site among {@code candidates} with the shortest recent round trip from this node, or -1 if there is none. */
     public int findFastestSite(int candidates) {
         return findMinimumSite(candidates, site -> getRoundTripMicros(ownSite, site));

@@ -124,7 +124,7 @@ public final class ShardShedding {
         LoadReport own = monitor.finishTick();
         blockTicks <<= 1;
         detectRateRise(own.getRequestsPerSecond());
-        if (!shedShards.isEmpty() || LoadMonitor.isSlow(own) || own.getIsOverloaded()) {
+        if (!shedShards.isEmpty() || LoadMonitor.isSlow(own) || own.getIsSaturated()) {
             updateRuns();
             // A node that was stalled or is cut off suspects peers that have not failed, and takes no shard back. It
             // may
@@ -203,8 +203,8 @@ public final class ShardShedding {
             return true;
         }
         if (!candidates.isEmpty()
-                && own.getIsOverloaded()
-                && monitor.countOverloadedTicks(1) > 0
+                && own.getIsSaturated()
+                && monitor.countSaturatedTicks(1) > 0
                 && !LoadMonitor.isFast(own)) {
             shedBlock(candidates, Cause.OVERLOAD);
             return true;
@@ -284,7 +284,7 @@ public final class ShardShedding {
         boolean hasRecovered = recoveredSinceNanos < lastSheddingNanos;
         List<LoadReport> reports = shedRuns.stream().map(this::getHolderReport).toList();
         overloadedSuccessorTickCount =
-                reports.stream().anyMatch(LoadReport::getIsOverloaded) ? overloadedSuccessorTickCount + 1 : 0;
+                reports.stream().anyMatch(LoadReport::getIsSaturated) ? overloadedSuccessorTickCount + 1 : 0;
         int successorRate = reports.stream()
                 .mapToInt(LoadReport::getRequestsPerSecond)
                 .max()
@@ -328,7 +328,7 @@ public final class ShardShedding {
 
     /** Returns how many of the latest {@code tickCount} ticks show the cause of the shedding. */
     private int countImpairedTicks(int tickCount) {
-        return cause == Cause.OVERLOAD ? monitor.countOverloadedTicks(tickCount) : monitor.countLateTicks(tickCount);
+        return cause == Cause.OVERLOAD ? monitor.countSaturatedTicks(tickCount) : monitor.countLateTicks(tickCount);
     }
 
     private boolean hasBackoffEnded() {

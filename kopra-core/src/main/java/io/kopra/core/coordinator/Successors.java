@@ -4,6 +4,7 @@ import io.kopra.core.cluster.LoadMonitor;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.ReplicaLimits;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.LoadReport;
 import io.kopra.core.replica.ShardTerms;
@@ -32,12 +33,17 @@ public final class Successors {
         this.monitor = monitor;
     }
 
-    /** Returns {@code homeSite} and its nearest storage sites, a majority in all. Those in {@code preferredSites} come first. */
-    public int chooseFullSites(VoterSet voters, int homeSite, int preferredSites) {
+    /**
+     * Returns {@code homeSite} and its nearest storage sites, a majority in all. Those in {@code preferredSites} come first. After the
+     * nearest one, which gets the home's users in an outage, so do those without a replica limit in {@code shard}.
+     */
+    public int chooseFullSites(VoterSet voters, int shard, int homeSite, int preferredSites) {
         int fullSites = SiteSets.of(homeSite);
+        int limitedSites = 0;
         while (SiteSets.countSites(fullSites) < voters.getMajority()) {
             int candidates = SiteSets.preferSites(topology.getStorageSites() & ~fullSites, preferredSites);
-            fullSites |= SiteSets.of(voters.findNearestSite(homeSite, candidates));
+            fullSites |= SiteSets.of(voters.findNearestSite(homeSite, SiteSets.preferSites(candidates, ~limitedSites)));
+            limitedSites = ReplicaLimits.findLimitedSites(topology.getShardMap(), shard);
         }
         return fullSites;
     }
@@ -62,7 +68,8 @@ public final class Successors {
         }
         // The users of an absent home are at the nearest site. Both candidates compare the round trips that they report
         // themselves, so they cannot each take the term from the other.
-        int nearestSite = voters.findNearestSite(homeSite, willingSites);
+        int nearestSite = voters.findNearestSite(
+                homeSite, chooseFullSites(voters, run.firstShard(), homeSite, SiteSets.ALL) & willingSites);
         return !SiteSets.contains(findReadySites(run), homeSite)
                         && nearestSite >= 0
                         && voters.getReportedDistanceMicros(nearestSite, homeSite)
@@ -80,7 +87,7 @@ public final class Successors {
                 && SiteSets.contains(willingSites, topology.getSite())) {
             return topology.getSite();
         }
-        int candidates = chooseFullSites(voters, homeSite, SiteSets.ALL) & findAvailableSites(voters);
+        int candidates = chooseFullSites(voters, run.firstShard(), homeSite, SiteSets.ALL) & findAvailableSites(voters);
         candidates = SiteSets.preferSites(SiteSets.preferSites(candidates, findReadySites(run)), willingSites);
         return candidates == 0 ? holderSite : voters.findNearestSite(homeSite, candidates);
     }
@@ -88,23 +95,23 @@ public final class Successors {
     /** Returns the nearest full site of {@code homeSite} that has the capacity to relieve {@code holderSite}, or -1. */
     int chooseReceiver(ShardRun run, int homeSite, int holderSite) {
         VoterSet voters = run.voters();
-        boolean isHolderOverloaded = monitor.getReport(voters, holderSite).getIsOverloaded();
+        boolean isHolderSaturated = monitor.getReport(voters, holderSite).getIsSaturated();
         int receiverSites = 0;
         int spareSites = 0;
         for (int site = 0; site < voters.getSiteCount(); site++) {
             LoadReport report = monitor.getReport(voters, site);
             if (site != holderSite && !report.getIsStarting() && report.getShedShardBoundsCount() == 0) {
                 spareSites |= LoadMonitor.hasSpareCapacity(report) ? SiteSets.of(site) : 0;
-                receiverSites |= isHolderOverloaded && isBelowSaturation(report) ? SiteSets.of(site) : 0;
+                receiverSites |= isHolderSaturated && isBelowSaturation(report) ? SiteSets.of(site) : 0;
             }
         }
-        int candidates = chooseFullSites(voters, homeSite, SiteSets.ALL) & findWillingSites(run);
+        int candidates = chooseFullSites(voters, run.firstShard(), homeSite, SiteSets.ALL) & findWillingSites(run);
         return voters.findNearestSite(
                 homeSite, SiteSets.preferSites(candidates & (receiverSites | spareSites), spareSites));
     }
 
     private static boolean isBelowSaturation(LoadReport report) {
-        return !report.getIsOverloaded()
+        return !report.getIsSaturated()
                 && !report.getIsBacklogged()
                 && report.getLoopCpuPercent() < MAX_RECEIVER_CPU_PERCENT;
     }
@@ -185,9 +192,11 @@ public final class Successors {
             maxEndShard = boundary < 0 ? maxEndShard : Math.min(maxEndShard, boundary);
         }
         maxEndShard = Math.min(maxEndShard, voters.findNextStandbyShard(firstShard));
+        int limitedSites = ReplicaLimits.findLimitedSites(topology.getShardMap(), firstShard);
         int endShard = firstShard + 1;
         while (endShard < maxEndShard
                 && voters.equals(topology.findVotersIfVoting(endShard))
+                && ReplicaLimits.findLimitedSites(topology.getShardMap(), endShard) == limitedSites
                 && terms.haveSameHolders(firstShard, endShard)) {
             endShard++;
         }

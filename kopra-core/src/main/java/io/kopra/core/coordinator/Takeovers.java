@@ -99,6 +99,13 @@ public final class Takeovers {
         return redirect;
     }
 
+    public List<Succession> listOwnSuccessions() {
+        String siteName = topology.getSiteName(topology.getSite());
+        return getRedirect().getSuccessionsList().stream()
+                .filter(succession -> succession.getServingSite().equals(siteName))
+                .toList();
+    }
+
     private void updateRedirect(List<ShardRun> runs) {
         Redirect.Builder builder = Redirect.newBuilder();
         for (int homeSite = 0; homeSite < topology.getSiteCount(); homeSite++) {

@@ -9,6 +9,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Replacement;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ReplicaLimits;
 import io.kopra.core.model.ShardRecords;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -55,6 +56,9 @@ final class OperatorChanges {
             case FORCE_START, SELECT_MAP -> {}
             case BACKUP -> {
                 return BackupChanges.applyChange(shardMap, change.getBackup());
+            }
+            case LIMIT_REPLICAS -> {
+                return ReplicaLimits.applyLimit(shardMap, change.getLimitReplicas());
             }
             case KIND_NOT_SET -> throw createRefusal("The membership change has no kind");
         }

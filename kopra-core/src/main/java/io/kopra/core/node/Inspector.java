@@ -60,6 +60,7 @@ final class Inspector {
                 .setUnreadChangeCount(roles.backgroundRepair.estimateOverdueChanges())
                 .setStandbyShardCount(roles.standby.getShardCount())
                 .setShedShardCount(roles.shedding.countShedShards())
+                .addAllSuccessions(roles.takeovers.listOwnSuccessions())
                 .setOutboxGroupCount(roles.outboxes.getSenderCount())
                 .setOldestMessageAgeMillis(roles.outboxes.computeOldestMessageAgeMillis(
                         runtime.environment().clock().getWallMillis()))

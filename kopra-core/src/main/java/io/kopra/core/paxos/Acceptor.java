@@ -170,10 +170,13 @@ public final class Acceptor {
         return true;
     }
 
-    /** Returns whether the others are too few for a majority, or the leader repeats its request for a vote. */
+    /** Returns whether the other recipients are too few for a majority, or the leader repeats its request for a vote. */
     private boolean isVoteNeeded(Replica replica, Accept accept) {
         VoterSet voters = localVoter.getVoters(replica);
-        return accept.entries().size() == 0 || SiteSets.countSites(voters.getLiveSites()) <= voters.getMajority();
+        boolean isChosenWitness = accept.skippedSites() != 0 && !replica.hasRows();
+        return accept.entries().size() == 0
+                || isChosenWitness
+                || SiteSets.countSites(voters.getLiveSites()) <= voters.getMajority();
     }
 
     /** Lets a witness that was left out of earlier entries accept this one without fetching first. */

@@ -1,6 +1,8 @@
 package io.kopra.core.paxos;
 
 import io.kopra.core.coordinator.RecipientSites;
+import io.kopra.core.model.Placements;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.replica.Replica;
@@ -12,6 +14,11 @@ import java.util.List;
 /** Builds a leader's {@link Accept} messages from its log. */
 final class Accepts {
     private final FieldWriter records = new FieldWriter();
+    private final int siteCount;
+
+    Accepts(int siteCount) {
+        this.siteCount = siteCount;
+    }
 
     /** Returns a message, in no batch, for {@code entries}, which end the leader's log or are about to. */
     Accept createAccept(
@@ -20,7 +27,7 @@ final class Accepts {
             List<Entry> entries,
             RecipientSites recipients,
             boolean usesDiskReserve) {
-        boolean permitsSkip = recipients.skippedSites() == 0
+        boolean permitsSkip = reachesWitness(replica, recipients)
                 && firstPosition == replica.getStablePosition() + 1
                 && firstPosition == replica.getCommitPosition() + 1;
         RecordCodec.writeAccept(records, replica.getGroupId(), replica.getPromisedBallot(), firstPosition, entries);
@@ -39,6 +46,12 @@ final class Accepts {
                 records.takeBytes(),
                 Accept.NO_BATCH,
                 0);
+    }
+
+    private boolean reachesWitness(Replica replica, RecipientSites recipients) {
+        return recipients.skippedSites() == 0
+                || SiteSets.countSites(recipients.skippedSites() | Placements.getRowSites(replica.getPlacement()))
+                        < siteCount;
     }
 
     /** Collects the readers and successors from the commit position through {@code lastPosition}, and of {@code entries}. */

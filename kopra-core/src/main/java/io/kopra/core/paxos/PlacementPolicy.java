@@ -62,7 +62,7 @@ public final class PlacementPolicy {
                                 .contains(homeSiteName)
                 ? findStorageSite(homeSiteName)
                 : topology.getSite();
-        return createPlacement(replica, voters, homeSite, chooseFullSites(voters, homeSite));
+        return createPlacement(replica, voters, homeSite, chooseFullSites(replica, voters, homeSite));
     }
 
     /** Returns the placement for the next entry of a group that this node leads. */
@@ -95,7 +95,7 @@ public final class PlacementPolicy {
      */
     public Placement resolvePlacement(Replica replica, VoterSet voters, SetPlacement request) {
         int homeSite = findStorageSite(request.getHomeSite());
-        int fullSites = request.getFullSitesCount() == 0 ? chooseFullSites(voters, homeSite) : 0;
+        int fullSites = request.getFullSitesCount() == 0 ? chooseFullSites(replica, voters, homeSite) : 0;
         for (String name : request.getFullSitesList()) {
             fullSites |= SiteSets.of(findStorageSite(name));
         }
@@ -132,8 +132,8 @@ public final class PlacementPolicy {
     }
 
     /** Prefers live sites, so that a new group's entries become stable. */
-    private int chooseFullSites(VoterSet voters, int homeSite) {
-        return successors.chooseFullSites(voters, homeSite, voters.getLiveSites());
+    private int chooseFullSites(Replica replica, VoterSet voters, int homeSite) {
+        return successors.chooseFullSites(voters, replica.getShard(), homeSite, voters.getLiveSites());
     }
 
     /** Promotes witnesses while too few full sites are up, and demotes them when all are back and caught up. */

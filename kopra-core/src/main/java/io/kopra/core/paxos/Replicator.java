@@ -94,7 +94,7 @@ public final class Replicator {
     private final WitnessSkipping skipping;
     private final ReplicaLog replicaLog;
     private final BatchLeader batchLeader;
-    private final Accepts accepts = new Accepts();
+    private final Accepts accepts;
     private final ActiveGroups<Replication> replications = new ActiveGroups<>();
 
     public Replicator(
@@ -123,6 +123,7 @@ public final class Replicator {
         this.grantor = grantor;
         this.clocks = clocks;
         window = new WriteWindow(runtime.intervals(), runtime.events());
+        accepts = new Accepts(topology.getSiteCount());
         skipping = new WitnessSkipping(runtime, topology);
         this.replicaLog = replicaLog;
         batchLeader = new BatchLeader(
@@ -235,10 +236,11 @@ public final class Replicator {
         if (isIdle || replication.skippedSites != 0) {
             int skippedSites =
                     lacksLongLog ? 0 : skipping.chooseSkippedSites(replica, localVoter.getVoters(replica), entries);
-            if (skippedSites == 0) {
+            if (isIdle) {
+                replication.skippedSites = skippedSites;
+            } else if ((replication.skippedSites & ~skippedSites) != 0) {
                 includeWitnesses(replica, replication);
             }
-            replication.skippedSites = skippedSites;
         }
         if (!replica.hasTail()) {
             replication.progressNanos = runtime.getNowNanos();

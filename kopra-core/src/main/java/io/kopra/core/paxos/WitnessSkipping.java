@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Decides when an entry need not go to the witnesses. By default the full sites are the leader's nearest majority, so
- * they commit the entry alone, and a witness would only store it until they have applied it (journal/speed.md).
+ * Decides which witnesses an entry need not go to: those outside the leader's nearest majority. By default that majority is the
+ * full sites, and includes one witness while one of them is down (journal/speed.md, journal/one-witness.md).
  */
 final class WitnessSkipping {
     private final NodeRuntime runtime;
@@ -28,7 +28,7 @@ final class WitnessSkipping {
         this.topology = topology;
     }
 
-    /** Returns the witnesses if {@code entries} can do without them, and otherwise no site. */
+    /** Returns the witnesses that {@code entries} can do without. */
     int chooseSkippedSites(Replica replica, VoterSet voters, List<Entry> entries) {
         if (replica.isChangingRowSites()) {
             return 0; // A demoted site may be the only other source of the rows, so it must keep up.
@@ -46,21 +46,34 @@ final class WitnessSkipping {
         int readySites = voters.getWritableSites(runtime.isDiskFull())
                 & voters.getResponsiveSites()
                 & ~voters.getStandbyPeerSites(replica.getShard());
-        if (witnesses == 0 || (rowSites & ~readySites) != 0) {
+        // A witness must fetch all retained entries before it can vote, so it misses only a few of them.
+        if ((rowSites & ~readySites) != 0
+                && replica.getLastPosition() - replica.getStablePosition() >= Placements.MAX_LISTED_ENTRIES) {
             return 0;
+        }
+        if ((rowSites & ~readySites) == 0 && canSkipSites(voters, rowSites, witnesses)) {
+            return witnesses;
+        }
+        int neededSites = voters.findNearestMajority(topology.getSite(), readySites);
+        return canSkipSites(voters, neededSites, witnesses & ~neededSites) ? witnesses & ~neededSites : 0;
+    }
+
+    /** Returns whether {@code neededSites} are a prompt majority that none of {@code skippedSites} would make faster. */
+    private boolean canSkipSites(VoterSet voters, int neededSites, int skippedSites) {
+        if (skippedSites == 0 || SiteSets.countSites(neededSites) < voters.getMajority()) {
+            return false;
         }
         long nowNanos = runtime.getNowNanos();
         for (int site = 0; nowNanos < anyLateUntilNanos && site < voters.getSiteCount(); site++) {
             Peer peer = voters.findPeer(site);
-            if (peer != null && SiteSets.contains(rowSites, site) && nowNanos < getDelays(peer).lateUntilNanos) {
-                return 0;
+            if (peer != null && SiteSets.contains(neededSites, site) && nowNanos < getDelays(peer).lateUntilNanos) {
+                return false;
             }
         }
-        int nearestWitness = voters.findNearestSite(topology.getSite(), witnesses);
-        return voters.getRoundTripMicros(topology.getSite(), nearestWitness)
-                        < findLongestRoundTripMicros(voters, rowSites)
-                ? 0
-                : witnesses;
+        // Two sites at about the same distance must not alternate with the noise in their recent round trips.
+        long marginMicros = runtime.intervals().getLingerNanos() / 4000;
+        return voters.getRoundTripMicros(topology.getSite(), voters.findFastestSite(skippedSites)) + marginMicros
+                >= findLongestRoundTripMicros(voters, neededSites);
     }
 
     /** Returns how long the leader waits for {@code sites} before it sends the entry to the witnesses after all. */

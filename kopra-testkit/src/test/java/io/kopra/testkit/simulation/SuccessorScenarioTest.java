@@ -8,6 +8,9 @@ import static io.kopra.testkit.simulation.ScriptedCluster.E;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.Shards;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.ReplicaLimit;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.time.Duration;
@@ -157,6 +160,85 @@ class SuccessorScenarioTest {
     }
 
     @Test
+    void entriesGoToOneWitnessWhileAFullSiteIsDownAndLacksFew() {
+        commitWrite(A, A);
+        Runnable heal = script.isolateSites(C);
+        script.runFor(2 * LEASE_NANOS);
+
+        assertThat(listAcceptReceivers(A)).containsExactlyInAnyOrder(B, D);
+        assertThat(listAcceptReceivers(E)).containsExactlyInAnyOrder(B, D);
+        assertThat(script.getCounter(B, "fetches")).isZero();
+        IntStream.range(0, 4).forEach(_ -> commitWrite(A, A));
+        script.runFor(LEASE_NANOS);
+        assertThat(listAcceptReceivers(A)).containsExactlyInAnyOrder(B, D, E);
+
+        heal.run();
+        script.auditCluster();
+    }
+
+    @Test
+    void returningSiteStreamsFromAPeerThatNoLeaderHasSkipped() {
+        List<String> newGroupIds = ScriptedCluster.listGroupIds(45).subList(5, 45);
+        script.commitWrites(A, newGroupIds.subList(0, 20), 1);
+        script.commitWrites(E, newGroupIds.subList(20, 40), 1);
+        script.runFor(2 * LEASE_NANOS);
+        Runnable heal = script.isolateSites(C);
+        script.runFor(2 * LEASE_NANOS);
+        script.commitWrites(A, newGroupIds, 1);
+        script.runFor(5 * LEASE_NANOS);
+
+        heal.run();
+        script.auditCluster();
+
+        assertThat(script.getCounter(C, "streamed_groups")).isEqualTo(newGroupIds.size());
+    }
+
+    @Test
+    void skippedWitnessVotesSoonAfterTheChosenOneFails() {
+        Runnable healFullSite = script.isolateSites(C);
+        script.runFor(2 * LEASE_NANOS);
+        commitWrite(A, A);
+        script.runFor(LEASE_NANOS);
+        Runnable healWitness = script.isolateSites(D);
+
+        assertThat(commitWrite(A, A)).isLessThan(350 * MILLISECOND_NANOS);
+        List.of(healFullSite, healWitness).forEach(Runnable::run);
+        script.auditCluster();
+    }
+
+    @Test
+    void replicaLimitMovesTheThirdCopyAndTheSecondSuccessorOfNewGroups() {
+        assertThat(script.changeMembership(
+                        A,
+                        MembershipChange.newBuilder()
+                                .setLimitReplicas(
+                                        ReplicaLimit.newBuilder().setSite(C).setShardPercent(50))))
+                .isNull();
+        script.runFor(2 * LEASE_NANOS);
+        List<String> newGroupIds = ScriptedCluster.listGroupIds(25).subList(5, 25);
+        script.commitWrites(D, newGroupIds, 1);
+        script.runFor(LEASE_NANOS);
+        assertThat(newGroupIds)
+                .allSatisfy(groupId -> assertThat(
+                                script.describeReplica(groupId, D).getFullSitesList())
+                        .containsExactly(Shards.computeShard(groupId, 4) < 2 ? "c" : "b", "d", "e"));
+        assertThat(script.commitWrites(D, newGroupIds, 1))
+                .as("with the vote of C")
+                .isLessThan(60 * MILLISECOND_NANOS);
+        script.runFor(LEASE_NANOS);
+
+        Runnable heal = script.isolateSites(D, E);
+        script.runFor(2 * LEASE_NANOS);
+        long electionCount = sumCounter("elections");
+        script.commitWrites(C, newGroupIds, 1);
+
+        assertThat(script.listServingSites(script.getMachine(A), D)).containsExactly(C, C, B, B);
+        assertThat(sumCounter("elections")).isEqualTo(electionCount);
+        heal.run();
+        script.auditCluster();
+    }
+
+    @Test
     void slowLinkIsBypassedUntilItIsFastAgain() {
         script.cluster.getNetwork().setRoundTrip(B, C, 600 * MILLISECOND_NANOS);
         script.runFor(4 * LEASE_NANOS);
@@ -190,6 +272,16 @@ class SuccessorScenarioTest {
     /** Returns the latency. */
     private long commitWrite(int site, int homeSite) {
         return script.commitWrites(site, List.of(groupIds.get(homeSite)), 1);
+    }
+
+    private List<Integer> listAcceptReceivers(int homeSite) {
+        script.sentMessages.clear();
+        commitWrite(homeSite, homeSite);
+        return script.sentMessages.stream()
+                .filter(sent -> sent.isAccept() && sent.senderSite() == homeSite)
+                .map(ScriptedCluster.SentMessage::receiverSite)
+                .distinct()
+                .toList();
     }
 
     private long sumCounter(String name) {

@@ -49,6 +49,7 @@ public enum FaultKind {
     DRAINED_NODE(MembershipFaults::drainNode),
     DECOMMISSIONED_NODE(MembershipFaults::decommissionNode),
     REPLACED_NODE(MembershipFaults::replaceNode),
+    REPLICA_LIMIT(MembershipFaults::limitReplicas),
     SHARD_RESET(MembershipFaults::resetShards),
     DAMAGED_LAST_FRAME(MembershipFaults::damageLastFrames),
     FAILURE_DURING_MOVE(MembershipFaults::failDuringMove),

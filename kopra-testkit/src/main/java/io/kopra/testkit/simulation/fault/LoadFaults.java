@@ -70,6 +70,7 @@ final class LoadFaults {
                 .setHasLateFrames(random.nextBoolean())
                 .setLoopCpuPercent(random.nextInt(101))
                 .setRequestsPerSecond(random.nextInt(2_000))
+                .setIsSaturated(random.nextBoolean())
                 .setIsOverloaded(random.nextBoolean());
         if (random.nextBoolean()) {
             int firstShard = random.nextBoolean() ? 0 : random.nextInt(shardCount);

@@ -3,6 +3,7 @@ package io.kopra.testkit.simulation.fault;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Replacement;
+import io.kopra.api.proto.ReplicaLimit;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
@@ -151,6 +152,17 @@ final class MembershipFaults {
     /** Gives every shard a new epoch, generation and reset token, although no commit is lost. */
     static void resetShards(Fault fault) {
         submitChange(fault, MembershipChange.newBuilder().setDeclareRollback(true));
+    }
+
+    /** Changes the default full sites, so that the holder of a term may be no full site of an existing group. */
+    static void limitReplicas(Fault fault) {
+        submitChange(
+                fault,
+                MembershipChange.newBuilder()
+                        .setLimitReplicas(ReplicaLimit.newBuilder()
+                                .setSite(fault.random.nextInt(
+                                        fault.cluster.getSettings().topology().getSiteCount()))
+                                .setShardPercent(50 * fault.random.nextInt(3))));
     }
 
     private static Machine findSpare(Fault fault, int site) {

@@ -1,5 +1,6 @@
 package io.kopra.server;
 
+import io.kopra.core.environment.RestartException;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.security.NodeTls;
 import io.kopra.storage.DataDamageException;
@@ -136,7 +137,7 @@ public final class NodeServer implements AutoCloseable {
             if (!firstFailure.compareAndSet(null, failure)) {
                 return;
             }
-            if (failure instanceof DataDamageException) {
+            if (failure instanceof DataDamageException || failure instanceof RestartException) {
                 Thread.ofPlatform().name("kopra-restart").start(() -> replaceInstance(firstFailure));
             } else {
                 fatalErrorHandler.accept(failure);
@@ -175,6 +176,8 @@ public final class NodeServer implements AutoCloseable {
         }
         if (instanceFailure.get() instanceof DataDamageException damage) {
             quarantineData(damage);
+        } else if (instanceFailure.get() instanceof RestartException restart) {
+            LOGGER.info("Restarting the node: " + restart.getMessage());
         }
     }
 

@@ -142,10 +142,17 @@ public final class MembershipAdmin {
         return conflictingAddresses;
     }
 
-    /** Makes the nodes at {@code addresses} leave their branch for {@code selected}. */
+    /** Makes the nodes at {@code addresses} leave their branch for {@code selected}, whose members first request new reset tokens. */
     public void selectMap(ShardMap selected, List<String> addresses) throws InterruptedException {
         MembershipChange.Builder change = MembershipChange.newBuilder().setSelectMap(selected);
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        if (!addresses.isEmpty()) {
+            var _ = admin.callMembers(
+                    selected.getMembersList().stream()
+                            .filter(member -> !addresses.contains(member.getAddress()))
+                            .toList(),
+                    address -> callNode(address, change));
+        }
         for (List<String> remaining = addresses; !remaining.isEmpty(); remaining = listConflictingAddresses(selected)) {
             if (System.nanoTime() - deadlineNanos >= 0) {
                 throw new KopraException(

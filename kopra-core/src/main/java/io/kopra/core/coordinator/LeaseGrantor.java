@@ -1,5 +1,6 @@
 package io.kopra.core.coordinator;
 
+import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.clock.ConfirmedCountdown;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Answers lease requests with the change list and a grant, and remembers how long each grant lasts. */
@@ -102,6 +104,8 @@ public final class LeaseGrantor {
         earlierGrants = clocks.createCountdown();
         earlierGrants.restartCountdown(maxLeaseNanos);
         lastReplyId = (long) localVoter.incarnation() << 40;
+        // No record says when this node adopted its reset tokens, so its earlier grants may precede any of them.
+        recordResets(topology.getShardMap(), _ -> 0);
     }
 
     public void handleRequest(Peer peer, int peerIncarnation, LeaseRequest request) {
@@ -256,7 +260,7 @@ public final class LeaseGrantor {
     /** Counts the grants to each member that was a voter in {@code previous}, and is not now, as grants to its site. */
     public void handleNewMap(ShardMap previous) {
         ShardMap current = topology.getShardMap();
-        recordResets(previous, current);
+        recordResets(previous, Shard::getResetToken);
         for (int shard = 0; shard < current.getShardsCount(); shard++) {
             for (int site = 0; site < current.getSitesCount(); site++) {
                 int voterId = ShardRecords.getVoterId(previous.getShards(shard), site);
@@ -270,11 +274,12 @@ public final class LeaseGrantor {
     }
 
     /** A current read with a new reset token needs a majority that has confirmed it, which intersects that of any older lease. */
-    private void recordResets(ShardMap previous, ShardMap current) {
+    private void recordResets(ShardMap previous, ToLongFunction<Shard> getPreviousToken) {
+        ShardMap current = topology.getShardMap();
         Set<Integer> holderIds = new TreeSet<>();
         for (int shard = 0; shard < current.getShardsCount(); shard++) {
             if (topology.findVoters(shard) != null
-                    && previous.getShards(shard).getResetToken()
+                    && getPreviousToken.applyAsLong(previous.getShards(shard))
                             != current.getShards(shard).getResetToken()) {
                 topology.getGenerationGate().addUnconfirmedReset(shard, current.getShardsCount());
                 holderIds.addAll(previous.getShards(shard).getMemberIdsList());

@@ -132,6 +132,15 @@ public final class PeerRecords {
         saveChanges();
     }
 
+    /** Sets {@code ResyncBaseline.accepts_lost_rows} for the next resync. */
+    public void saveAcceptanceOfLostRows() {
+        identity = identity.toBuilder()
+                .setResyncBaseline(identity.getResyncBaseline().toBuilder().setAcceptsLostRows(true))
+                .build();
+        isChanged = true;
+        saveChanges();
+    }
+
     /** See {@link NodeRecord#getNeedsResetToken}. */
     public boolean needsResetToken() {
         return identity.getNeedsResetToken();

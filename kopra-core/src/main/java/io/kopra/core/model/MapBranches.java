@@ -121,6 +121,22 @@ public final class MapBranches {
                 && version < shardMap.getEarlierBranches(0).getLastVersion();
     }
 
+    /** Returns whether {@code next} takes a shard from the member, which has voted there in a generation of another branch. */
+    public static boolean discardsVotes(ShardMap previous, ShardMap next, int site, int memberId) {
+        if (descendsFrom(next, previous)) {
+            return false;
+        }
+        long ancestorVersion = findCommonAncestor(previous, next).getLastVersion();
+        return IntStream.range(0, next.getShardsCount()).anyMatch(index -> {
+            Shard before = previous.getShards(index);
+            Shard after = next.getShards(index);
+            return before.getEpoch() > ancestorVersion
+                    && before.getGeneration() != after.getGeneration()
+                    && ShardRecords.getSourceId(before, site) == memberId
+                    && !ShardRecords.isStoredBy(after, site, memberId);
+        });
+    }
+
     /** Returns whether {@code next} is from another branch than {@code previous}, and changes a field of the member's shards. */
     public static boolean undoesField(
             ShardMap previous, ShardMap next, int site, int memberId, ToLongFunction<Shard> getField) {

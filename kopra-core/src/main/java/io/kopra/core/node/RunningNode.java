@@ -148,7 +148,7 @@ final class RunningNode implements Membership.Host {
                 membership::handleRestart,
                 membership::getFallbackState);
         generationRequester = new GenerationRequester(
-                topology, messenger, peerRecords, runId, check, membership::handleGenerationRequest);
+                topology, messenger, batches, peerRecords, runId, check, membership::handleGenerationRequest);
         topology.getGenerationGate()
                 .setGenerationRequired(check.requiresGeneration()
                         || nodeRecord.getNeedsGeneration()
@@ -165,7 +165,10 @@ final class RunningNode implements Membership.Host {
             runtime.environment().syncWatermark().eraseWatermark();
             topology.setDiskVerified(false);
             resync = membership.startResync(
-                    nodeRecord, check.getConfirmedReports().values(), check::isExempt, check::isForced);
+                    nodeRecord,
+                    check.getConfirmedReports().values(),
+                    check::isExempt,
+                    () -> check.isForced() || nodeRecord.getResyncBaseline().getAcceptsLostRows());
             runtime.timers().scheduleAfter(0, this::runTick);
         } else if (check.requiresGeneration()) {
             runtime.environment().syncWatermark().eraseWatermark();
@@ -262,6 +265,11 @@ final class RunningNode implements Membership.Host {
             runtime.timers()
                     .scheduleAfter(runtime.intervals().getTickNanos(), () -> startWatermarkOnceListed(listedSequence));
         }
+    }
+
+    /** Blocks this node's shards until a map has given them new reset tokens. */
+    void requireResetTokens() {
+        generationRequester.requireResetTokens();
     }
 
     Roles getRoles() {
@@ -383,6 +391,9 @@ final class RunningNode implements Membership.Host {
     }
 
     private void receiveHandshake(Frame frame, Handshake handshake) {
+        if (frame.getSenderMemberId() == ShardRecords.NO_MEMBER && handshake.hasProgressQuery()) {
+            generationRequester.recordEmptyMember(handshake.getProgressQuery().getMemberId());
+        }
         // Another branch may have given the member id to a different node.
         if (handshake.hasAdmissionRequest() && !AttachedMaps.isFromOtherBranch(frame, getShardMap())) {
             membership.handleAdmissionRequest(handshake.getAdmissionRequest());

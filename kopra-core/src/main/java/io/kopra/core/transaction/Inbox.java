@@ -17,25 +17,24 @@ import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.proto.StoredDeadLetter;
 import java.util.HexFormat;
 
-/** The receiver's replicated side of a queue: a high-water mark for each sender and generation, and the dead letters. */
+/** The receiver's replicated side of a queue: a high-water mark for each sender, generation and proposer, and the dead letters. */
 final class Inbox {
     private Inbox() {}
 
-    /** Returns the mark of the generation of {@code sequence}, or one that covers {@code sequence} in all generations. */
+    /** Returns the mark of the generation and proposer of {@code sequence}, or one that covers {@code sequence} in all generations. */
     static DeliveryMark readMark(Call call, MessageSequence sequence, EntryBuilder entry) {
         String senderGroupId = call.getDelivery().getSenderGroupId();
-        if (sequence.getShardGeneration() != 0
-                && senderGroupId.equals(call.getRequest().getGroupId())) {
-            DeliveryMark deletionMark = readMarkRow(senderGroupId, 0, entry);
+        if (senderGroupId.equals(call.getRequest().getGroupId())) {
+            DeliveryMark deletionMark = readMarkRow(senderGroupId, 0, 0, entry);
             if (coversMessage(deletionMark, sequence)) {
                 return deletionMark;
             }
         }
-        return readMarkRow(senderGroupId, sequence.getShardGeneration(), entry);
+        return readMarkRow(senderGroupId, sequence.getShardGeneration(), sequence.getProposerId(), entry);
     }
 
-    private static DeliveryMark readMarkRow(String senderGroupId, long generation, EntryBuilder entry) {
-        ByteString key = MarkRows.encodeKey(senderGroupId, generation);
+    private static DeliveryMark readMarkRow(String senderGroupId, long generation, int proposerId, EntryBuilder entry) {
+        ByteString key = MarkRows.encodeKey(senderGroupId, generation, proposerId);
         return MarkRows.decodeMark(key, entry.readValue(RowSpace.HIGH_WATER_MARKS, key));
     }
 
@@ -53,7 +52,9 @@ final class Inbox {
 
     static void raiseMark(DeliveryMark mark, MessageSequence sequence, EntryBuilder entry) {
         entry.getState().setUsesQueues(true);
-        entry.addMutation(MarkRows.createPut(DeliveryMarks.raiseMark(mark, createMessageId(sequence))));
+        entry.addMutation(MarkRows.createPut(mark.toBuilder()
+                .setSequence(OutboxKeys.encodeSequence(sequence))
+                .build()));
     }
 
     private static DeliveryMarks.MessageId createMessageId(MessageSequence sequence) {

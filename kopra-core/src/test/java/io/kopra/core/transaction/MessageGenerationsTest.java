@@ -43,6 +43,25 @@ class MessageGenerationsTest {
     }
 
     @Test
+    void appliesTheMessagesOfManyProposersOnceInAnyOrder() {
+        MessageSequence sequence = enqueueMessage(sender, 7);
+        List<Integer> proposerIds = List.of(2, 3, 4, 5, 6, 7, 8, 1);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            for (int proposerId : proposerIds) {
+                receiver.submitCall(createDelivery(
+                        SENDER_ID,
+                        sequence.toBuilder()
+                                .setPosition(proposerId)
+                                .setProposerId(proposerId)
+                                .build(),
+                        String.valueOf(proposerId)));
+            }
+        }
+
+        assertThat(appliedArguments).map(Integer::valueOf).isEqualTo(proposerIds);
+    }
+
+    @Test
     void receiptOfALostHistoryRemovesNoMessage() {
         MessageSequence sequence = enqueueMessage(sender, 7);
 

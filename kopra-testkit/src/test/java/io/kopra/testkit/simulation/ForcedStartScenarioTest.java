@@ -230,6 +230,72 @@ class ForcedStartScenarioTest {
     }
 
     @Test
+    void groupServesIfTheSkippedMemberReachesAWitnessAfterTheResync() {
+        ScriptedCluster script = startCluster(List.of(1, 1, 1));
+        Machine forced = script.getMachine(A);
+        script.awaitSuccesses(List.of(script.execute(
+                C,
+                script.createRequest(GROUP_ID)
+                        .setCommit(script.testbed
+                                .client()
+                                .createCommit(script.testbed.registry().allocateId())
+                                .setSetPlacement(SetPlacement.newBuilder()
+                                        .setHomeSite("c")
+                                        .addAllFullSites(List.of("a", "c"))))
+                        .build())));
+        script.commitWrites(C, List.of(GROUP_ID), 2);
+        script.runFor(LEASE_NANOS);
+        // The witness cannot detect the rollback, and learns of no stable position.
+        Runnable heal = script.addRule(transmission -> {
+            if (transmission.getFrame().getSenderMemberId() == 1
+                    && transmission.getReceiver().getSite() == B) {
+                transmission.dropFrame();
+            }
+        });
+        MachineData.Backup backup = forced.getData().createBackup();
+        script.commitWrites(C, List.of(GROUP_ID), 3);
+        script.runFor(LEASE_NANOS);
+        Runnable reconnectSkipped = script.isolateSites(C);
+        script.getMachine(C).getData().allowEviction();
+        forced.getData().restoreBackup(backup, false).run();
+        script.cluster.getNetwork().resetConnections(script.cluster.getMachines());
+        heal.run();
+        Runnable allowMapChanges = blockMapChanges(script);
+        forceStartAfterReboot(script, List.of(forced));
+        Runnable resumeForced = forced.getHardware().pause.addHold();
+        reconnectSkipped.run();
+        script.commitWrite(C);
+        Runnable restartSkipped = script.getMachine(C).killProcess();
+        script.runFor(5 * LEASE_NANOS);
+
+        resumeForced.run();
+        allowMapChanges.run();
+
+        assertThat(script.readCount(GROUP_ID, A)).isEqualTo(2);
+        restartSkipped.run();
+        script.awaitSettledMembers();
+        script.auditCluster();
+    }
+
+    @Test
+    void forcedStartIsWithdrawnIfItsMajorityBecomesEmpty() {
+        ScriptedCluster script = startCluster(List.of(1, 1, 1));
+        script.createGroups(List.of(GROUP_ID));
+        script.commitWrite(A);
+        Runnable restartSkipped = script.getMachine(C).killProcess();
+        Runnable allowMapChanges = blockMapChanges(script);
+        forceStartAfterReboot(script, List.of(script.getMachine(A)));
+
+        script.getMachine(B).getData().wipeDisks().run();
+        restartSkipped.run();
+        allowMapChanges.run();
+
+        script.awaitSettledMembers();
+        assertThat(script.readCount(GROUP_ID, A)).isOne();
+        script.auditCluster();
+    }
+
+    @Test
     void rolledBackNodeKeepsTheLastRowsUntilItIsForced() {
         ScriptedCluster script = startCluster(List.of(1, 1, 1));
         Runnable restartLastSite = rollBackFullSites(script, 1, 2);
@@ -332,6 +398,11 @@ class ForcedStartScenarioTest {
         script.runFor(5 * LEASE_NANOS);
         script.getMachine(B).getData().allowLossReport();
         return new BlockedStart(forced, otherGroupId, restartNeighbor);
+    }
+
+    private static Runnable blockMapChanges(ScriptedCluster script) {
+        return script.dropMessages(
+                message -> ShardRecords.isSystemGroup(message.body().groupId()));
     }
 
     private static Machine findMachineInC(ScriptedCluster script, boolean storesSystemShard) {

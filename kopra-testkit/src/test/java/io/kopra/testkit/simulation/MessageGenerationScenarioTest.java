@@ -26,7 +26,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MessageGenerationScenarioTest {
     private static final long DAY_MILLIS = 86_400_000;
 
-    /** More than a mark has proposers, so that only the generation tells later messages from these. */
     private static final int LOST_MESSAGE_COUNT = 8;
 
     @ParameterizedTest
@@ -69,7 +68,12 @@ class MessageGenerationScenarioTest {
         Request undecidedWrite = scenario.createSend();
         script.submit(survivorIndex, undecidedWrite);
         script.runFor(5 * LEASE_NANOS);
-        scenario.sendMessages(B, 3);
+        for (int index = 0; index < LOST_MESSAGE_COUNT; index++) {
+            scenario.senders
+                    .subList(1, 3)
+                    .forEach(machine -> machine.killProcess().run());
+            scenario.sendMessages(B, 1);
+        }
         MembershipChange.Builder recovery = MembershipChange.newBuilder();
         for (Machine lost : scenario.senders.subList(1, 3)) {
             recovery.getDeclareLostBuilder().addMemberIds(lost.getData().getMemberId());
@@ -82,7 +86,7 @@ class MessageGenerationScenarioTest {
         script.awaitSettledMembers();
         script.awaitSuccesses(List.of(script.execute(A, undecidedWrite)));
 
-        assertThat(scenario.awaitAppliedCount()).isEqualTo(4);
+        assertThat(scenario.awaitAppliedCount()).isEqualTo(LOST_MESSAGE_COUNT + 1);
     }
 
     @Test

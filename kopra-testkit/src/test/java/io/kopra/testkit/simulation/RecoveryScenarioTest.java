@@ -13,6 +13,7 @@ import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.SetPlacement;
+import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.cluster.MembershipHistory;
 import io.kopra.testkit.simulation.cluster.SeededRandom;
 import java.util.List;
@@ -106,6 +107,40 @@ class RecoveryScenarioTest {
         script.awaitSettledMembers();
 
         assertThat(script.readCount(GROUP_ID, D)).isEqualTo(2);
+    }
+
+    @Test
+    void joiningMemberContinuesFromItsOwnRowsIfTheyAreTheLatest() {
+        script.commitWrites(A, List.of(GROUP_ID), 2);
+        // Without its reports, the member copies the group and never becomes a voter.
+        Runnable deliverReports = script.addRule(transmission -> {
+            if (transmission.getFrame().getNodeMessagesList().stream()
+                    .map(NodeMessage::getMembership)
+                    .anyMatch(message -> message.getMemberReport().getCopiedJoinEpochsCount()
+                                    + message.getIndirectProbe().getReport().getCopiedJoinEpochsCount()
+                            > 0)) {
+                transmission.dropFrame();
+            }
+        });
+        script.getMachine(C).getData().wipeDisks().run();
+        script.runFor(10 * LEASE_NANOS);
+        Runnable heal = script.isolateSites(C);
+        commitPlacement("a", "b", "c", "d");
+        script.commitWrites(A, List.of(GROUP_ID), 3);
+        commitPlacement("a", "b", "d");
+        script.runFor(2 * LEASE_NANOS);
+        commitPlacement("a", "b", "c", "d");
+        script.runFor(2 * LEASE_NANOS);
+        List.of(A, B, D)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+
+        declareLostMembers();
+        deliverReports.run();
+
+        script.awaitSettledMembers();
+        assertThat(script.readCount(GROUP_ID, C)).isEqualTo(2);
     }
 
     private void commitPlacement(String... fullSites) {

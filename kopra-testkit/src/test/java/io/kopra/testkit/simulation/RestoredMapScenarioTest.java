@@ -11,6 +11,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +55,57 @@ class RestoredMapScenarioTest {
                 .allSatisfy(shardMap -> assertThat(shardMap.getMembersList())
                         .map(Member::getNodeName)
                         .containsAll(newNames));
+    }
+
+    @Test
+    void nodeThatTheLostMapHasDrainedSetsItsLaterCommitsAside() {
+        ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(2, 2, 2));
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        List<Machine> restored = Stream.of(A, B, C)
+                .map(site -> script.cluster.findVoter(ShardRecords.SYSTEM_GROUP_ID, site))
+                .toList();
+        Machine drained = restored.get(B);
+        List<String> groupIds = ScriptedCluster.listGroupIds(16).stream()
+                .filter(id -> script.cluster.findVoter(id, B).equals(drained))
+                .toList();
+        List<MachineData.Backup> backups = restored.stream()
+                .map(machine -> machine.getData().createBackup())
+                .toList();
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setDrain(drained.getName())))
+                .isNull();
+        script.awaitSettledMembers();
+        List<Runnable> restarts = script.cluster.getMachines().stream()
+                .filter(machine -> !restored.contains(machine))
+                .map(Machine::killProcess)
+                .toList();
+        restored.forEach(machine -> machine.getData()
+                .restoreBackup(backups.get(machine.getSite()), false)
+                .run());
+        script.cluster.getNetwork().resetConnections(script.cluster.getMachines());
+        script.commitWrites(B, groupIds, 1);
+        List<String> notices = new ArrayList<>();
+        script.cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onNotice(String description) {
+                notices.add(description);
+            }
+        });
+        // No peer can tell the drained node that its disk is old.
+        script.addRule(transmission -> {
+            if (transmission.getReceiver().equals(drained)
+                    && transmission.getFrame().getNodeMessagesList().stream()
+                            .anyMatch(message -> message.getHandshake().hasProgressReport())) {
+                transmission.dropFrame();
+            }
+        });
+
+        restarts.forEach(Runnable::run);
+        script.runFor(30 * LEASE_NANOS);
+
+        assertThat(notices)
+                .anyMatch(notice -> notice.startsWith(drained + " sets its data aside")
+                        && notice.contains("without their later commits"));
     }
 
     /** Replaces and stops the node beside {@code systemMachine}, and returns the name of the new one. */

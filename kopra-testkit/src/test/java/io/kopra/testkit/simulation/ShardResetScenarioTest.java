@@ -11,6 +11,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +67,23 @@ class ShardResetScenarioTest {
         deliverRequests.run();
 
         assertThat(readResetToken()).isNotZero();
+    }
+
+    @Test
+    void restartedVotersServeNoNewTokenWhileAReaderServesTheOldOne() {
+        script.makeReader(GROUP_ID, C);
+        script.isolateSites(C);
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setDeclareRollback(true)))
+                .isNull();
+        script.runFor(ScriptedCluster.ROUND_TRIP_NANOS);
+        List.of(A, B).forEach(site -> script.getMachine(site).killProcess().run());
+        script.runFor(ScriptedCluster.ROUND_TRIP_NANOS);
+
+        assertThat(LongStream.generate(this::readResetToken).limit(1_000).anyMatch(token -> token != 0))
+                .isTrue();
+
+        assertThat(script.submit(C, script.createRead(GROUP_ID)).awaitResponse().hasError())
+                .isTrue();
     }
 
     private long readResetToken() {

@@ -7,10 +7,12 @@ import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.environment.RestartException;
 import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.JumpRequest;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.replica.BatchWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,22 +26,28 @@ import java.util.stream.Stream;
  * that: any other generation may itself be part of the lost history.
  *
  * <p>After a forced start it first asks for a map that gives up the skipped members, so that this node serves no group while
- * they could return with another history.
+ * they could return with another history. The node then restarts, because its resync has missed what they have sent to
+ * the other voters since (journal/lost-histories.md).
  */
 public final class GenerationRequester {
     private final Topology topology;
     private final Messenger messenger;
+    private final BatchWriter batches;
     private final PeerRecords peerRecords;
     private final StartupCheck check;
     private final Set<Integer> givenUpIds = new HashSet<>();
+    private final Set<Integer> emptyIds = new HashSet<>();
     private final Consumer<JumpRequest> ownController;
 
     /** Odd, and so never 0. */
     private long token;
 
+    private boolean isRestarting;
+
     public GenerationRequester(
             Topology topology,
             Messenger messenger,
+            BatchWriter batches,
             PeerRecords peerRecords,
             long runId,
             StartupCheck check,
@@ -48,6 +56,7 @@ public final class GenerationRequester {
         this.messenger = messenger;
         this.peerRecords = peerRecords;
         this.check = check;
+        this.batches = batches;
         this.ownController = ownController;
         token = runId;
     }
@@ -59,6 +68,12 @@ public final class GenerationRequester {
             token += 2;
             requireGeneration(undoesField(next, Shard::getResetToken));
         }
+    }
+
+    /** Requires a new generation and a new reset token in each shard of this node. */
+    public void requireResetTokens() {
+        token += 2;
+        requireGeneration(true);
     }
 
     private boolean undoesField(ShardMap next, ToLongFunction<Shard> getField) {
@@ -77,6 +92,11 @@ public final class GenerationRequester {
         Member member = topology.findMember(ownId);
         List<Integer> skippedIds = member == null ? List.of() : updateSkippedIds(member);
         if (!skippedIds.isEmpty()) {
+            if (lacksMajorityWithout(skippedIds)) {
+                throw new RestartException(
+                        "The forced start is withdrawn: members %s are empty, so no majority can give up members %s"
+                                .formatted(emptyIds, skippedIds));
+            }
             // The skipped members may have used any generation that was drawn before a map gives them up.
             token += 2;
             requireGeneration(true);
@@ -86,6 +106,8 @@ public final class GenerationRequester {
                             .setMemberId(ownId)
                             .addAllSkippedMemberIds(skippedIds)
                             .build());
+        } else if (!givenUpIds.isEmpty()) {
+            repeatResync();
         } else if (member != null && member.getGenerationToken() == token) {
             peerRecords.saveGenerationNeed(false, false);
             topology.getGenerationGate().setGenerationRequired(false);
@@ -97,6 +119,33 @@ public final class GenerationRequester {
                             .setToken(token)
                             .setIsForced(check.isForced() || peerRecords.needsResetToken())
                             .build());
+        }
+    }
+
+    /** Called when an empty node has the address of the member. */
+    public void recordEmptyMember(int memberId) {
+        emptyIds.add(memberId);
+    }
+
+    private boolean lacksMajorityWithout(List<Integer> skippedIds) {
+        return topology.getShardMap().getShardsList().stream()
+                .filter(shard -> !shard.getIsRecovering()
+                        && ShardRecords.isStoredBy(shard, topology.getSite(), topology.getMemberId())
+                        && ShardRecords.countSources(shard, skippedIds::contains) > 0)
+                .anyMatch(shard ->
+                        ShardRecords.countSources(shard, id -> !skippedIds.contains(id) && !emptyIds.contains(id))
+                                < ShardRecords.getMajority(shard));
+    }
+
+    private void repeatResync() {
+        if (!isRestarting) {
+            isRestarting = true;
+            requireGeneration(true);
+            peerRecords.saveAcceptanceOfLostRows();
+            batches.runAfterSync(() -> {
+                throw new RestartException(
+                        "The shard map has given up members " + givenUpIds + ", so the resync is repeated");
+            });
         }
     }
 

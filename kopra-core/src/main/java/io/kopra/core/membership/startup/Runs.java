@@ -114,6 +114,10 @@ public final class Runs {
             return "Shard map version %d is from a branch whose logs may differ from those of member %d"
                     .formatted(next.getVersion(), memberId);
         }
+        if (MapBranches.discardsVotes(previous, next, own.getSite(), memberId)) {
+            return "Shard map version %d is from a branch that has moved shards of member %d without their later commits"
+                    .formatted(next.getVersion(), memberId);
+        }
         for (int shard = 0; shard < next.getShardsCount(); shard++) {
             Shard before = previous.getShards(shard);
             if (hasJoined(own, before, next.getShards(shard))

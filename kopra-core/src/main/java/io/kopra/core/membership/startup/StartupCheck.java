@@ -228,6 +228,12 @@ public final class StartupCheck {
         }
     }
 
+    /** Like {@link GenerationRequester#requireResetTokens}. Returns false if the check has already passed. */
+    public boolean tryRequireResetTokens() {
+        nodeRecord = nodeRecord.toBuilder().setNeedsResetToken(true).build();
+        return !isFinished;
+    }
+
     /** Returns a view that grows if the resync is forced too. */
     public Set<Integer> getAbandonedIds() {
         return Collections.unmodifiableSet(abandonedIds);

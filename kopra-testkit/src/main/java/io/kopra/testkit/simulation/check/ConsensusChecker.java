@@ -3,6 +3,8 @@ package io.kopra.testkit.simulation.check;
 import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Ballot;
@@ -85,6 +87,13 @@ final class ConsensusChecker {
     private final Map<Integer, List<CastVote>> castVotes = new HashMap<>();
 
     private final Map<Ballot, BallotVotes> votesByBallot = new TreeMap<>(BALLOT_ORDER);
+
+    /** By ballot, the history ids of the entries that its proposer has sent. */
+    private final SetMultimap<Ballot, Long> sentProposalIds = HashMultimap.create();
+
+    /** Like {@link #sentProposalIds}, for the entries that only a run has sent which a permitted rollback has erased. */
+    private final SetMultimap<Ballot, Long> erasedProposalIds = HashMultimap.create();
+
     private final HistoryTree tree;
     private final DurabilityChecker durability;
     private final Consumer<HistoryNode> onNodeAdded;
@@ -200,6 +209,8 @@ final class ConsensusChecker {
 
     void checkDurableRecord(int memberId, GroupRecord record) {
         VoterImage voter = getVoter(memberId);
+        long previousStablePosition = stablePosition;
+        boolean wasHolder = voter.holdsRowsAt(stablePosition);
         if (record.hasReset()) {
             resetLog(memberId, record.getReset());
         }
@@ -235,7 +246,12 @@ final class ConsensusChecker {
             stablePosition = voter.stablePosition;
         }
         durability.recordForkSide(voter);
-        checkRetention(memberId, voter);
+        // A lost map may return and replace a holder, which is no fault of a record that trims and drops nothing.
+        if (!hasPermittedLoss()
+                || stablePosition > previousStablePosition
+                || (wasHolder && !voter.holdsRowsAt(stablePosition))) {
+            checkRetention(memberId, voter);
+        }
     }
 
     private void resetLog(int memberId, Skip reset) {
@@ -323,7 +339,13 @@ final class ConsensusChecker {
         VoterImage voter = getVoter(memberId);
         switch (message) {
             case Accepted accepted -> checkReceipt(memberId, accepted);
-            case Accept accept -> announcePosition(accept.commitPosition(), voter.name);
+            case Accept accept -> {
+                announcePosition(accept.commitPosition(), voter.name);
+                for (Entry entry : accept.entries()) {
+                    sentProposalIds.put(accept.ballot(), entry.getState().getHistoryId());
+                    erasedProposalIds.remove(accept.ballot(), entry.getState().getHistoryId());
+                }
+            }
             case Committed committed -> announcePosition(committed.position(), voter.name);
             case ControlMessage control -> checkControlMessage(voter, control.content());
             case Applied _, StableNotice _ -> {}
@@ -399,6 +421,16 @@ final class ConsensusChecker {
         long epoch = epochs.getVotingEpoch(memberId);
         requireTrue(epoch != 0, "vote of a non-voter", "%s accepts entries, but is not a voter", voter.name);
         Ballot ballot = voter.acceptedBallot;
+        // A sync may end after the rollback. No process can count that vote, although the next run repeats its ballot.
+        if (voter.tail.values().stream()
+                        .anyMatch(entry -> erasedProposalIds.containsEntry(
+                                ballot, entry.getState().getHistoryId()))
+                && memberId != ballot.getMemberId()
+                && voter.tail.values().stream()
+                        .noneMatch(entry -> sentProposalIds.containsEntry(
+                                ballot, entry.getState().getHistoryId()))) {
+            return;
+        }
         BallotVotes votes = getVotes(ballot);
         voter.tail
                 .tailMap(Math.min(firstPosition, votes.getPosition(memberId) + 1))
@@ -491,6 +523,11 @@ final class ConsensusChecker {
             votesByBallot
                     .keySet()
                     .removeIf(ballot -> ballot.getMemberId() == memberId && ballot.getIncarnation() > incarnation);
+            for (Ballot ballot : List.copyOf(sentProposalIds.keySet())) {
+                if (ballot.getMemberId() == memberId && ballot.getIncarnation() > incarnation) {
+                    erasedProposalIds.putAll(ballot, sentProposalIds.removeAll(ballot));
+                }
+            }
             // A leader that the member has not contacted may still count the lost votes.
             getVoter(memberId).mayLackVotes = false;
         });

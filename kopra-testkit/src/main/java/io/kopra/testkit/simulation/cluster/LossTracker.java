@@ -5,6 +5,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.testkit.simulation.cluster.PermittedLoss.Cause;
 import java.util.HashSet;
@@ -40,12 +41,16 @@ final class LossTracker {
                 }
             });
         } else if (change.hasSelectMap()) {
+            ShardMap ownMap = machine.getShardMap();
+            boolean hasConflict = ownMap != null && MapConflicts.haveConflict(ownMap, change.getSelectMap());
             for (int shard = 0; shard < data.getShardMap().getShardsCount(); shard++) {
                 Shard record = change.getSelectMap().getShards(shard);
                 cluster.getObserver().onResetRequested(shard);
-                if (shard == ShardRecords.computeSystemShard(change.getSelectMap())
-                        || !collectSourceIds(record)
-                                .equals(collectSourceIds(data.getShardMap().getShards(shard)))) {
+                if (hasConflict
+                        && (shard == ShardRecords.computeSystemShard(change.getSelectMap())
+                                || !collectSourceIds(record)
+                                        .equals(collectSourceIds(
+                                                data.getShardMap().getShards(shard))))) {
                     permitLoss(Cause.MAP_SELECTION, shard, record, List.of(collectSourceIds(record)));
                 }
             }
@@ -74,7 +79,7 @@ final class LossTracker {
         }
     }
 
-    /** A survivor handles the frames of the lost members until it adopts the recovery, and may drop rows because of them. */
+    /** A survivor handles the frames of the lost members until it adopts the recovery or the eviction, and may drop rows because of them. */
     void recordAdoptedMap(int memberId, ShardMap previous, ShardMap adopted) {
         for (int shard = 0; shard < previous.getShardsCount(); shard++) {
             Shard record = adopted.getShards(shard);
@@ -82,8 +87,17 @@ final class LossTracker {
                     && !previous.getShards(shard).getIsRecovering()
                     && ShardRecords.countSources(record, sourceId -> sourceId == memberId) > 0) {
                 permitRecovery(shard, record);
+            } else if (givesUpSkippedSource(previous.getShards(shard), record)
+                    && collectSourceIds(record).contains(memberId)) {
+                permitLoss(Cause.FORCED_START, shard, record, List.of(collectSourceIds(record)));
             }
         }
+    }
+
+    /** Returns whether {@code after} has fewer sources, while one of them is forced to start with an old disk. */
+    private boolean givesUpSkippedSource(Shard before, Shard after) {
+        return ShardRecords.countSources(after, _ -> true) < ShardRecords.countSources(before, _ -> true)
+                && ShardRecords.countSources(after, id -> cluster.isForcedToStart(id) && isRolledBack(id)) > 0;
     }
 
     /** Called after the member's disk, which has or had {@code diskMap}, has been wiped or found to lack batches. */

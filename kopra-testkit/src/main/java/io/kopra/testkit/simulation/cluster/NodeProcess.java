@@ -8,6 +8,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.Network;
+import io.kopra.core.environment.RestartException;
 import io.kopra.core.environment.Workers;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.NodeSettings;
@@ -151,6 +152,9 @@ final class NodeProcess implements Workers {
             machine.handleDiskFailure(failure);
         } catch (UncheckedIOException failure) {
             machine.handleDiskFailure(requireNonNull(failure.getCause()));
+        } catch (RestartException restart) {
+            cluster.getObserver().onNotice("%s restarts: %s".formatted(machine, restart.getMessage()));
+            machine.killProcess().run();
         } catch (DataDamageException damage) {
             machine.getData().handleDataLoss(damage.toString());
         } catch (RuntimeException | InvariantViolationError failure) {

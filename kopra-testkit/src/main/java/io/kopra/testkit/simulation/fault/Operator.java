@@ -89,9 +89,9 @@ final class Operator {
                 cluster.getObserver()
                         .onNotice("The operator selects map %d at %s".formatted(shardMap.getVersion(), machine));
                 machine.getData().allowLossReport();
-                machine.changeMembership(
-                        MembershipChange.newBuilder().setSelectMap(shardMap).build(), _ -> {});
             }
+            machine.changeMembership(
+                    MembershipChange.newBuilder().setSelectMap(shardMap).build(), _ -> {});
         }
     }
 

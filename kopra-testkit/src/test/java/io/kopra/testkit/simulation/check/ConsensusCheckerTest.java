@@ -11,12 +11,16 @@ import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.Promise;
+import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.Accepted;
 import io.kopra.core.wire.Committed;
 import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.ReplicaMessage;
+import io.kopra.testkit.simulation.cluster.PermittedLoss;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ConsensusCheckerTest {
@@ -203,6 +207,50 @@ class ConsensusCheckerTest {
         acceptInBatch(2, 1, 2);
         loseUnobservedBatches(1, 0);
         assertViolates("agreement", () -> accept(2, 3, RIVAL_ENTRY));
+    }
+
+    @Test
+    void ignoresOnlyTheLateVoteForAnErasedRunInARepeatedBallot() {
+        Entry lostEntry = assignHistoryId(FIRST_ENTRY, 7);
+        Entry nextEntry = assignHistoryId(RIVAL_ENTRY, 8);
+        sendProposal(lostEntry);
+        epochs.recordPermittedLoss();
+        checker.permitLoss(
+                new PermittedLoss(PermittedLoss.Cause.MAJORITY_ROLLBACK, 0, List.of(Set.of(0, 1, 2)), Map.of(0, -1)));
+        accept(2, 1, lostEntry);
+
+        sendProposal(nextEntry);
+        accept(0, 1, nextEntry);
+
+        assertViolates("agreement", () -> accept(1, 1, assignHistoryId(FIRST_ENTRY, 9)));
+        sendProposal(lostEntry);
+        assertViolates("agreement", () -> accept(1, 1, lostEntry));
+    }
+
+    private void sendProposal(Entry entry) {
+        checker.checkSentMessage(
+                0,
+                new Accept(
+                        "g",
+                        createBallot(1),
+                        1,
+                        List.of(entry),
+                        0,
+                        0,
+                        0,
+                        0,
+                        0,
+                        false,
+                        null,
+                        ByteString.EMPTY,
+                        Accept.NO_BATCH,
+                        0));
+    }
+
+    private static Entry assignHistoryId(Entry entry, long historyId) {
+        return entry.toBuilder()
+                .setState(entry.getState().toBuilder().setHistoryId(historyId))
+                .build();
     }
 
     private void acceptInBatch(int memberId, long sequence, int round) {

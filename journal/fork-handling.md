@@ -87,7 +87,7 @@ A slip then showed the rule's weakness: with a flag that flapped in every tick, 
 
 ## Faulty variants
 
-`SavedCopyScenarioTest` and `ForkSimulationTest` fail for each of the bugs above.
+`SavedCopyScenarioTest` and `ForkSimulationTest` fail for each of the bugs above. [Unequal forks](unequal-forks.md#faulty-variants) has the later variants.
 
 ## What remains
 

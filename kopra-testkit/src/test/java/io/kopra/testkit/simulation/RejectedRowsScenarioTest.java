@@ -1,12 +1,16 @@
 package io.kopra.testkit.simulation;
 
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
+import static io.kopra.testkit.simulation.ScriptedCluster.E;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.Limits;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.Request;
@@ -40,6 +44,8 @@ class RejectedRowsScenarioTest {
         if (cutsPower) {
             Runnable restart = script.getMachine(C).cutPower();
             script.commitWrite(A);
+            List.of(A, B, D, E)
+                    .forEach(site -> script.getMachine(site).cutPower().run());
             restart.run();
             alterRows(); // The alteration was not durable.
             script.runFor(10 * LEASE_NANOS);
@@ -80,6 +86,14 @@ class RejectedRowsScenarioTest {
 
     private void alterRows() {
         ByteString groupKey = StoreKeys.createGroupKey(Shards.computeShard(GROUP_ID, 4), GROUP_ID);
+        // These fill the page before that of ALTERED_KEY.
+        for (int index = 0; index < 20; index++) {
+            script.getHardware(C)
+                    .store
+                    .putRow(
+                            groupKey.concat(RowSpace.USER.encodeKey(ByteString.copyFromUtf8("a" + index))),
+                            ByteString.copyFrom(new byte[Limits.MAX_PAGE_BYTES / 16]));
+        }
         script.getHardware(C).store.putRow(groupKey.concat(RowSpace.USER.encodeKey(ALTERED_KEY)), ALTERED_KEY);
         script.testbed.checker().recordAlteredRows(script.getMachine(C), GROUP_ID);
     }

@@ -12,14 +12,16 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.proto.AcknowledgeForksRequest;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
-import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.PrepareErasureRequest;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.SavedCopy;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
 import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.wire.Applied;
+import io.kopra.core.wire.StableNotice;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -208,6 +210,63 @@ class SavedCopyScenarioTest {
         assertLostCommitsAreSaved();
     }
 
+    @Test
+    void rejectedReplicaServesNoCurrentReadWhileItCannotSaveItsRows() {
+        Runnable heal = forkGroup("ab", 1, 1);
+        Runnable _ = script.getHardware(B).fullDisk.addHold();
+        heal.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        Response response = script.submit(B, script.createRead(GROUP_ID)).awaitResponse();
+
+        long keptHistoryId = forked.commits.getFirst().response().getHistoryId();
+        assertThat(response).matches(read -> read.hasError() || read.getHistoryId() == keptHistoryId);
+    }
+
+    /** The second side becomes stable only after the rebuild of C, and that notice is the first message that reaches A. */
+    @Test
+    void witnessTrimsNothingOnAStableNoticeOfTheOtherSide() {
+        forked.commitPlacement(GROUP_ID, C, List.of(C, B));
+        script.runFor(LEASE_NANOS);
+        Runnable healReports = script.dropMessages(sent -> sent.body() instanceof Applied);
+        Runnable heal = forked.forkCluster(() -> commitWrites(A, 1), () -> commitWrites(B, 1));
+        Runnable healWitness = script.dropMessages(sent -> (sent.senderSite() == A || sent.receiverSite() == A)
+                && sent.body().groupId().equals(GROUP_ID)
+                && !(sent.body() instanceof StableNotice));
+
+        heal.run();
+        script.runFor(LEASE_NANOS);
+        healReports.run();
+        script.runFor(40 * LEASE_NANOS);
+        assertThat(script.describeReplica(GROUP_ID, A).getStablePosition()).isOne();
+        healWitness.run();
+        script.runFor(40 * LEASE_NANOS);
+
+        assertLostCommitsAreSaved();
+    }
+
+    /** B has not voted for the entries that the witness C retains, so its lost disk cannot have forked them. */
+    @Test
+    void restartDuringARebuildReportsNothingForEntriesThatTheLostVoterMissed() {
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B));
+        script.runFor(LEASE_NANOS);
+        Runnable restart = script.getMachine(B).getData().wipeDisks();
+        script.runFor(2 * LEASE_NANOS);
+        commitWrites(A, 1);
+        restartNode(C);
+        Runnable healWitness = script.dropMessages(
+                sent -> sent.receiverSite() == C && sent.body().groupId().equals(GROUP_ID));
+        restart.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        commitWrites(A, 2);
+
+        healWitness.run();
+        script.auditCluster();
+
+        assertThat(forked.listReportedCopies()).isEmpty();
+    }
+
     private SavedCopy saveCopyAtB() {
         forkGroup("ab", 3, 1).run();
         script.runFor(5 * LEASE_NANOS);
@@ -231,15 +290,7 @@ class SavedCopyScenarioTest {
     }
 
     private void assertLostCommitsAreSaved() {
-        script.awaitSettledMembers();
-        List<Long> keptIds = forked.readActionIds(GROUP_ID, A);
-        List<Long> savedIds = forked.readSavedActionIds(GROUP_ID);
-        assertThat(forked.readActionIds(GROUP_ID, B)).isEqualTo(keptIds);
-        assertThat(forked.commits)
-                .filteredOn(commit -> !keptIds.contains(commit.actionId()))
-                .isNotEmpty()
-                .allMatch(commit -> savedIds.contains(commit.actionId()), "is in a saved copy")
-                .allMatch(commit -> forked.executeWriteOn(commit) == ErrorCode.STALE_POSITION, "is refused as a base");
+        forked.assertLostCommitsAreSaved(GROUP_ID);
     }
 
     private Optional<String> findErasureBlocker(int site) {

@@ -23,6 +23,9 @@ public interface WalFile extends Closeable {
      */
     void writeBlocks(long offset, ByteBuffer source) throws IOException;
 
-    /** Makes the content and size of the file durable, as {@code fdatasync} does. */
+    /** Like {@link #writeBlocks}, for the only write before a {@link #syncData}. It may do the work of both. */
+default void writeBlocksForSync(long offset, ByteBuffer source) throws IOException { writeBlocks(offset, source); }
+
+/** Makes the content and size of the file durable, as {@code fdatasync} does. */
     void syncData() throws IOException;
 }

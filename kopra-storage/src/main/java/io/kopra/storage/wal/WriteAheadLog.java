@@ -115,7 +115,7 @@ public final class WriteAheadLog implements Closeable {
                     payloadBytes,
                     FrameHeader.computeChecksum(frame, FrameHeader.BYTES, payloadBytes));
             header.encodeHeader(frame, logId);
-            segment.file().writeBlocks(start.offset(), frame.rewind());
+            segment.file().writeBlocksForSync(start.offset(), frame.rewind());
             unsyncedFrame = new UnsyncedFrame(segment, start, header);
         }
         writtenBytes = getWrittenBytes() + frameBytes;

@@ -304,7 +304,7 @@ final class NodeInstance {
                 .addAllStageDelays(reactor.listStageDelays())
                 .putAllCounters(traffic.getTotals())
                 .putCounters("failed_handshakes", rpcServer.getFailedHandshakeCount())
-                .putCounters("loop_iterations", reactor.getIterationCount())
+                .putCounters("inline_jobs", reactor.getInlineJobCount()).putCounters("loop_thread_replacements", reactor.getThreadReplacementCount()).putCounters("loop_iterations", reactor.getIterationCount())
                 .putCounters("loop_delays", reactor.getDelayCount());
     }
 

@@ -195,7 +195,9 @@ final class EvaluationJob {
         return inputs.size() == 1 && Evaluator.isShort(inputs.getFirst().extendedCall(), start);
     }
 
-    List<Input> getInputs() {
+    boolean isLarge() { return hasStartedWithPermit; }
+
+List<Input> getInputs() {
         return inputs;
     }
 

@@ -326,8 +326,8 @@ public final class WritePipeline {
         Supplier<EvaluationJob> evaluation = () -> job.evaluateCalls(clock.getThreadClock());
         if (job.isShort()) {
             workers.submitShortJob(evaluation, onFinished);
-        } else {
-            workers.submitJob(evaluation, onFinished);
+        } else if (job.isLarge()) { workers.submitJob(evaluation, onFinished); } else {
+            workers.submitInlineableJob(evaluation, onFinished);
         }
     }
 

@@ -1,5 +1,8 @@
 package io.kopra.server.reactor;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.CountDownLatch;
+import java.lang.reflect.Field;
 import io.kopra.api.proto.StageDelays;
 import io.kopra.client.transport.FlushPacer;
 import io.kopra.core.environment.Workers;
@@ -35,6 +38,12 @@ public final class Reactor {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
     private static final long MAX_POLL_NANOS = Duration.ofHours(1).toNanos();
 
+/** The loop counts as loaded for this long after the pacer has delayed it. */
+private static final long LOADED_NANOS = Duration.ofMillis(100).toNanos();
+
+/** Netty lets the owner be set only once. It uses the field only in {@code inEventLoop}. */
+private static final Field OWNING_THREAD = findOwningThreadField();
+
     private final FairQueue clientEvents = new FairQueue();
     private final List<Queue<Runnable>> queues = Arrays.stream(Priority.values())
             .<Queue<Runnable>>map(
@@ -48,7 +57,9 @@ public final class Reactor {
     private final WorkerPool workers;
     private final StageHistogram iterationDelays = new StageHistogram("loop_iteration");
     private final StageHistogram wakeupDelays = new StageHistogram("loop_wakeup");
-    private final Thread thread;
+    private final LoopWatchdog watchdog;
+private final InlinePolicy inlinePolicy;
+private final CountDownLatch terminated = new CountDownLatch(1);
     private final ManualIoEventLoop eventLoop;
 
     private LongSupplier finishIteration = () -> Long.MAX_VALUE;
@@ -57,6 +68,8 @@ public final class Reactor {
     private boolean isKeepingUp;
 
     private int peerOnlyIterationCount;
+private long inlineJobCount;
+private long jobWaitNanos;
 
     /** A channel handler has called the protocol since the last flush. */
     private boolean hasUnflushedEvent;
@@ -65,6 +78,8 @@ public final class Reactor {
     private volatile boolean isStopped;
     private volatile long iterationCount;
     private volatile long delayCount;
+private long lastDelayNanos;
+private volatile long busyNanos;
 
     /**
      * @param iterationInterval the time between iterations under load; zero turns pacing off
@@ -75,10 +90,10 @@ public final class Reactor {
         intervalNanos = iterationInterval.toNanos();
         pacer = new FlushPacer(intervalNanos, getNanos());
         Thread.UncaughtExceptionHandler exceptionHandler = (_, failure) -> reportFailure(failure);
-        workers = new WorkerPool(this::signalJobsFinished, exceptionHandler);
-        thread = new FastThreadLocalThread(this::runThread, "kopra-loop");
-        thread.setUncaughtExceptionHandler(exceptionHandler);
-        eventLoop = new ManualIoEventLoop(thread, EpollIoHandler.newFactory()) {
+        watchdog = new LoopWatchdog(this::runThread, exceptionHandler);
+inlinePolicy = new InlinePolicy(intervalNanos);
+workers = new WorkerPool(this::signalJobsFinished, watchdog::getCpuOffsetNanos, exceptionHandler);
+eventLoop = new ManualIoEventLoop(watchdog.getLoopThread(), EpollIoHandler.newFactory()) {
             // Netty calls this again after it has enabled wake-ups, so no event is missed.
             @Override
             protected boolean canBlock() {
@@ -89,14 +104,12 @@ public final class Reactor {
 
     /** Starts the thread. {@code finishIteration} ends each iteration, and returns the time of the next due work. */
     public void start(LongSupplier finishIteration) {
-        this.finishIteration = finishIteration;
-        thread.start();
+        this.finishIteration = finishIteration; watchdog.getLoopThread().start();
     }
 
     /** Releases the file descriptors of a reactor that will not be started. Only its own thread can close them. */
     public void cancelStart() {
-        isStopped = true;
-        thread.start();
+        isStopped = true; watchdog.getLoopThread().start();
     }
 
     public Workers getWorkers() {
@@ -165,7 +178,16 @@ public final class Reactor {
         return List.of(iterationDelays.createSnapshot(), wakeupDelays.createSnapshot());
     }
 
-    public int getWorkerCount() {
+    /** Called on the loop. */
+public long getInlineJobCount() { return inlineJobCount; }
+
+/** Returns how many inline jobs have kept the loop's thread. Called on the loop. */
+public long getThreadReplacementCount() { return watchdog.getReplacementCount(); }
+
+/** Returns the total time of all iterations, without their waits for workers. */
+public long getBusyNanos() { return busyNanos; }
+
+public int getWorkerCount() {
         return workers.getThreadCount();
     }
 
@@ -175,18 +197,17 @@ public final class Reactor {
 
     /** Makes the current event the last, after which the loop closes its sockets. Any thread may call this. */
     public void requestStop() {
-        isStopped = true;
-        LockSupport.unpark(thread);
+        isStopped = true; LockSupport.unpark(watchdog.getLoopThread());
         eventLoop.wakeup();
     }
 
     /** Stops the loop and the workers. Returns false if one of their threads is still running after a timeout. */
     public boolean stop() throws InterruptedException {
         requestStop();
-        if (thread.getState() == Thread.State.NEW) {
+        if (watchdog.getLoopThread().getState() == Thread.State.NEW) {
             cancelStart();
         }
-        return thread.join(STOP_TIMEOUT) && workers.stop();
+        return terminated.await(STOP_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS) && workers.stop() && watchdog.joinThreads(WorkerPool.STOP_TIMEOUT);
     }
 
     /** Counts bytes that wait in the {@link InputQueue}s of {@code priority}, and returns their new total. */
@@ -202,18 +223,45 @@ public final class Reactor {
     }
 
     private void runThread() {
-        dispatchEvent(Priority.CONTROL, this::runIterations);
+        try {
+if (!isCurrentThread()) {
+adoptEventLoop();
+inlinePolicy.recordReplacement(getNanos());
+}
+runIterations();
+} catch (ThreadReplacedException _) {
+signalJobsFinished();
+return;
+} catch (RuntimeException | Error failure) {
+reportFailure(failure);
+}
+watchdog.stopSpareThread();
         var _ = eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-        while (!eventLoop.isTerminated()) {
-            eventLoop.runNow();
-        }
-    }
+        while (!eventLoop.isTerminated()) { eventLoop.runNow(); }
+terminated.countDown();
+}
+
+@SuppressWarnings("unchecked")
+private void adoptEventLoop() {
+try {
+((AtomicReference<Thread>) OWNING_THREAD.get(eventLoop)).set(Thread.currentThread());
+} catch (IllegalAccessException e) { throw new LinkageError("Cannot read " + OWNING_THREAD, e); }
+}
+
+private static Field findOwningThreadField() {
+try {
+Field field = ManualIoEventLoop.class.getDeclaredField("owningThread");
+field.setAccessible(true);
+return field;
+} catch (NoSuchFieldException e) { throw new LinkageError("ManualIoEventLoop has no field owningThread", e); }
+}
 
     private void runIterations() {
         boolean wasDelayed = false;
         while (true) {
             long startNanos = getNanos();
             workers.startRound();
+jobWaitNanos = 0;
             int eventCount = runEvents(startNanos);
             if (isStopped) {
                 return;
@@ -223,12 +271,13 @@ public final class Reactor {
             if (isStopped) {
                 return;
             }
-            workers.dispatchJobs(getNanos());
-            for (Runnable task; (task = flushTasks.poll()) != null; ) {
+            dispatchUnlessInline();
+for (Runnable task; (task = flushTasks.poll()) != null; ) {
                 task.run();
             }
             iterationCount = Math.incrementExact(iterationCount);
-            iterationDelays.recordDelay(getNanos() - startNanos);
+            runInlineJobs(startNanos + intervalNanos);
+recordIteration(getNanos() - startNanos);
             if (wasDelayed) {
                 pacer.recordDelay(eventCount);
             }
@@ -237,7 +286,39 @@ public final class Reactor {
         }
     }
 
-    /** Runs events and the callbacks of jobs, so that as many as possible take part in this iteration's flush. */
+    private void recordIteration(long durationNanos) {
+iterationDelays.recordDelay(durationNanos);
+inlinePolicy.recordIteration(durationNanos - jobWaitNanos);
+busyNanos = getBusyNanos() + durationNanos - jobWaitNanos;
+}
+
+/** At light load, the watchdog would cost more wake-ups than a worker. */
+private boolean canRunJobsInline(long nowNanos) {
+return nowNanos - lastDelayNanos < LOADED_NANOS && inlinePolicy.canRunJobs(nowNanos) && !isStopped;
+}
+
+private void dispatchUnlessInline() {
+long nowNanos = getNanos();
+if (!canRunJobsInline(nowNanos)) { workers.dispatchJobs(nowNanos); }
+}
+
+/** Runs inlineable jobs until {@code deadlineNanos} if the loop has time for them, and passes all other jobs to workers. */
+private void runInlineJobs(long deadlineNanos) {
+long nowNanos = getNanos();
+while (workers.hasInlineableJobs() && nowNanos < deadlineNanos && canRunJobsInline(nowNanos)) {
+Runnable job = workers.takeInlineableJob();
+long startNanos = nowNanos;
+inlineJobCount++;
+watchdog.startJob(startNanos);
+job.run();
+nowNanos = getNanos();
+inlinePolicy.recordInlineJob(startNanos, nowNanos);
+if (!watchdog.tryFinishJob(startNanos, nowNanos)) { throw new ThreadReplacedException(); }
+}
+workers.dispatchJobs(nowNanos);
+}
+
+/** Runs events and the callbacks of jobs, so that as many as possible take part in this iteration's flush. */
     private int runEvents(long startNanos) {
         long deadlineNanos = startNanos + MAX_EVENT_NANOS;
         long jobDeadlineNanos = startNanos + intervalNanos / 2;
@@ -245,16 +326,17 @@ public final class Reactor {
         runJobCallbacks();
         if (isKeepingUp) {
             // Every queue will be served, so the workers can run the jobs of these requests beside the other events.
-            eventCount += runQueue(getQueue(Priority.CLIENT), jobDeadlineNanos);
-            workers.dispatchJobs(getNanos());
-        }
+            eventCount += runQueue(getQueue(Priority.CLIENT), jobDeadlineNanos); dispatchUnlessInline(); }
         eventCount += runQueue(getQueue(Priority.STORAGE), deadlineNanos);
         eventCount += runQueue(getQueue(Priority.LIVE), deadlineNanos);
         eventCount += runClientEvents(deadlineNanos);
         eventCount += runQueue(getQueue(Priority.BULK), deadlineNanos);
         isKeepingUp = getNanos() < deadlineNanos;
-        workers.dispatchJobs(getNanos());
-        runJobCallbacks();
+long inlineDeadlineNanos = startNanos + 2 * intervalNanos;
+do {
+runInlineJobs(inlineDeadlineNanos);
+runJobCallbacks();
+} while (workers.hasInlineableJobs() && getNanos() < inlineDeadlineNanos);
         awaitJobs(jobDeadlineNanos);
         // Under load, the sync that the previous flush started ends at about this time.
         return eventCount + runQueue(getQueue(Priority.STORAGE), deadlineNanos);
@@ -307,6 +389,7 @@ public final class Reactor {
             workers.dispatchJobs(nowNanos);
             if (!workers.hasCallbacks()) {
                 LockSupport.parkNanos(this, deadlineNanos - nowNanos);
+jobWaitNanos += getNanos() - nowNanos;
             }
             isAwaitingJobs = false;
             runJobCallbacks();
@@ -318,6 +401,9 @@ public final class Reactor {
             return false;
         }
         delayCount = Math.incrementExact(delayCount);
+lastDelayNanos = endNanos;
+// A procedure may have interrupted this thread, which would turn parking into spinning.
+boolean _ = Thread.interrupted();
         for (long remainingNanos; !isStopped && (remainingNanos = endNanos - getNanos()) > 0; ) {
             LockSupport.parkNanos(this, remainingNanos);
         }
@@ -348,8 +434,7 @@ public final class Reactor {
     }
 
     private void signalJobsFinished() {
-        if (isAwaitingJobs) {
-            LockSupport.unpark(thread);
+        if (isAwaitingJobs) { LockSupport.unpark(watchdog.getLoopThread());
         }
         eventLoop.wakeup();
     }
@@ -357,4 +442,7 @@ public final class Reactor {
     private static long getNanos() {
         return SystemClock.INSTANCE.getMonotonicNanos();
     }
+
+/** Unwinds the stack of a thread that no longer owns the loop. */
+private static final class ThreadReplacedException extends RuntimeException { private static final long serialVersionUID = 1L; }
 }

@@ -1,5 +1,7 @@
 package io.kopra.server.reactor;
 
+import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
 import io.kopra.core.environment.Workers;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +30,7 @@ final class WorkerPool implements Workers {
     private static final long STUCK_NANOS = Duration.ofMillis(250).toNanos();
     private static final long WAIT_CHECK_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
     private static final int MAX_THREADS = 1024;
-    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
+    static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
 
     /** Enough workers are woken to empty the queue in this time. */
     private static final long TARGET_DRAIN_NANOS = Duration.ofMillis(1).toNanos();
@@ -40,17 +42,21 @@ final class WorkerPool implements Workers {
 
     private final Queue<Job<?>> queuedJobs = new ConcurrentLinkedQueue<>();
     private final Queue<Job<?>> finishedJobs = new ConcurrentLinkedQueue<>();
-    private final AtomicInteger queuedJobCount = new AtomicInteger();
+    private final Queue<Job<?>> inlineableJobs = new ArrayDeque<>();
+private final AtomicInteger queuedJobCount = new AtomicInteger();
     private final List<Worker> workers = new CopyOnWriteArrayList<>();
     private final Runnable onQueueDrained;
+private final LongSupplier loopCpuOffsetNanos;
     private final Thread.UncaughtExceptionHandler exceptionHandler;
 
     private volatile boolean isStopped;
     private long meanJobNanos;
     private int round;
     private int roundJobCount;
+private long inlineableWorkerNanos;
 
-    WorkerPool(Runnable onQueueDrained, Thread.UncaughtExceptionHandler exceptionHandler) {
+    WorkerPool(Runnable onQueueDrained, LongSupplier loopCpuOffsetNanos, Thread.UncaughtExceptionHandler exceptionHandler) {
+this.loopCpuOffsetNanos = loopCpuOffsetNanos;
         this.onQueueDrained = onQueueDrained;
         this.exceptionHandler = exceptionHandler;
     }
@@ -58,9 +64,40 @@ final class WorkerPool implements Workers {
     @Override
     public <T> void submitJob(Supplier<T> job, Consumer<T> onResult) {
         roundJobCount++;
-        queuedJobCount.incrementAndGet();
-        queuedJobs.add(new Job<>(job, onResult, round));
-    }
+        queueJob(new Job<>(job, onResult, round)); }
+
+@Override
+public <T> void submitInlineableJob(Supplier<T> job, Consumer<T> onResult) {
+roundJobCount++;
+inlineableJobs.add(new Job<>(job, onResult, round));
+}
+
+@Override
+public long getLoopCpuOffsetNanos() { return loopCpuOffsetNanos.getAsLong(); }
+
+boolean hasInlineableJobs() { return !inlineableJobs.isEmpty(); }
+
+/** Takes a job that {@link #dispatchJobs} would pass to a worker. The result uses no state of the loop, and throws nothing. */
+Runnable takeInlineableJob() {
+Job<?> job = inlineableJobs.remove();
+return () -> {
+try {
+job.computeResult();
+finishedJobs.add(job);
+} catch (RuntimeException | Error failure) {
+reportFailure(Thread.currentThread(), failure);
+}
+};
+}
+
+/** Returns the time that workers have spent on inlineable jobs since the previous call. */
+long takeInlineableWorkerNanos() {
+long workerNanos = inlineableWorkerNanos;
+inlineableWorkerNanos = 0;
+return workerNanos;
+}
+
+private void queueJob(Job<?> job) { queuedJobCount.incrementAndGet(); queuedJobs.add(job); }
 
     @Override
     public <T> void submitShortJob(Supplier<T> job, Consumer<T> onResult) {
@@ -96,6 +133,7 @@ final class WorkerPool implements Workers {
         Job<?> job = finishedJobs.poll();
         if (job != null && job.durationNanos > 0) {
             meanJobNanos += (Math.min(job.durationNanos, BLOCKED_NANOS) - meanJobNanos) / 64;
+inlineableWorkerNanos += job.isInlineable ? job.durationNanos : 0;
         }
         if (job != null && job.round == round) {
             roundJobCount--;
@@ -105,7 +143,8 @@ final class WorkerPool implements Workers {
 
     /** Wakes the workers that the queue needs. Returns whether jobs were queued; if so, it must be called again soon. */
     boolean dispatchJobs(long nowNanos) {
-        int jobCount = queuedJobCount.get();
+        for (Job<?> job; (job = inlineableJobs.poll()) != null; ) { job.isInlineable = true; queueJob(job); }
+int jobCount = queuedJobCount.get();
         if (jobCount == 0) {
             return false;
         }
@@ -178,6 +217,8 @@ final class WorkerPool implements Workers {
 
         /** Zero for a job that ran on the event loop. */
         private long durationNanos;
+
+private boolean isInlineable;
 
         @SuppressWarnings("NullAway.Init") // Set before the job is published to the loop.
         private T result;

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class WorkerPoolTest {
     @Test
     void startsAJobWhileMoreThanTheThreadLimitWait() throws Exception {
-        WorkerPool pool = new WorkerPool(() -> {}, (_, _) -> {});
+        WorkerPool pool = new WorkerPool(() -> {}, () -> 0, (_, _) -> {});
         CountDownLatch released = new CountDownLatch(1);
         LinkedTransferQueue<Thread> startedThreads = new LinkedTransferQueue<>();
         try {

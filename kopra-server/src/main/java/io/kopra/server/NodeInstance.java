@@ -29,6 +29,7 @@ import io.kopra.server.rpc.NodeTaskHost;
 import io.kopra.server.rpc.RequestQueue;
 import io.kopra.server.rpc.RpcServer;
 import io.kopra.server.rpc.StatusCollector;
+import io.kopra.server.scheduling.BackgroundScheduler;
 import io.kopra.server.security.NodeTls;
 import io.kopra.storage.DataDamageException;
 import io.kopra.storage.DiskStorage;
@@ -144,6 +145,11 @@ final class NodeInstance {
         }
         storage.startErasures(onStored -> reactor.submitEvent(Priority.CONTROL, () -> node.storeAllGroups(onStored)));
         reactor.start(this::finishIteration);
+    }
+
+    /** Any thread may call this. It takes no lock. */
+    BackgroundScheduler.NodeLoad readLoad() {
+        return new BackgroundScheduler.NodeLoad(reactor.getBusyNanos(), storage.isBehind());
     }
 
     StorageStatistics getStorageStatistics() {
@@ -304,7 +310,9 @@ final class NodeInstance {
                 .addAllStageDelays(reactor.listStageDelays())
                 .putAllCounters(traffic.getTotals())
                 .putCounters("failed_handshakes", rpcServer.getFailedHandshakeCount())
-                .putCounters("inline_jobs", reactor.getInlineJobCount()).putCounters("loop_thread_replacements", reactor.getThreadReplacementCount()).putCounters("loop_iterations", reactor.getIterationCount())
+                .putCounters("inline_jobs", reactor.getInlineJobCount())
+                .putCounters("loop_thread_replacements", reactor.getThreadReplacementCount())
+                .putCounters("loop_iterations", reactor.getIterationCount())
                 .putCounters("loop_delays", reactor.getDelayCount());
     }
 

@@ -3,6 +3,7 @@ package io.kopra.server;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.metrics.LogFormatter;
 import io.kopra.server.procedure.Installation;
+import io.kopra.server.scheduling.BackgroundScheduler;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.security.Security;
@@ -32,6 +33,8 @@ public final class NodeProcess {
         NodeServer server = NodeServer.start(config);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(server), "kopra-shutdown"));
+        BackgroundScheduler.startThread(
+                () -> server.findInstance().map(NodeInstance::readLoad).orElse(BackgroundScheduler.NodeLoad.NONE));
         LOGGER.info("The node has started: pid=" + ProcessHandle.current().pid());
         server.awaitTermination();
     }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class DiskStorage implements Storage, Closeable {
     private static final Duration CHECKPOINT_POLL_INTERVAL = Duration.ofMillis(250);
 
+    /** A loaded node submits these in 64 to 128 ms. */
+    private static final int MAX_TIMELY_BATCH_COUNT = 64;
+
     /** About twice the time of one step of a checkpoint. */
     private static final Duration CHECKPOINT_PAUSE = Duration.ofMillis(10);
 
@@ -188,6 +191,12 @@ public final class DiskStorage implements Storage, Closeable {
     @Override
     public void submitBatch(StorageBatch batch, Runnable onSynced, Runnable onWritten) {
         pipeline.submitBatch(new BatchQueue.Submission(batch, onSynced, onWritten));
+    }
+
+    /** Returns whether the store's threads need their full share of the CPU. It takes no lock. */
+    public boolean isBehind() {
+        return pipeline.getUnwrittenBatchCount() > MAX_TIMELY_BATCH_COUNT
+                || store.groups().isCheckpointBehind();
     }
 
     @Override

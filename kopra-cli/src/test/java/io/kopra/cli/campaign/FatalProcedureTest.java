@@ -38,7 +38,7 @@ class FatalProcedureTest {
                 return;
             }
             java.nio.file.Path pidFile = java.nio.file.Path.of(argument.toStringUtf8());
-            if (Thread.currentThread().getName().startsWith("kopra-worker")) {
+            if (Thread.currentThread().getName().matches("kopra-(worker-.*|loop)")) {
                 try {
                     java.nio.file.Files.writeString(pidFile, "" + ProcessHandle.current().pid());
                 } catch (java.io.IOException e) {

@@ -271,7 +271,8 @@ public final class LoadMonitor {
     private LoadReport.Builder sampleRates() {
         Totals end = new Totals(
                 runtime.getNowNanos(),
-                runtime.environment().clock().getThreadClock().getCpuNanos(),
+                runtime.environment().clock().getThreadClock().getCpuNanos()
+                        + runtime.environment().workers().getLoopCpuOffsetNanos(),
                 runtime.events().getCount(EventCounts.Event.REQUESTS));
         recentTotals.add(end);
         if (recentTotals.size() <= RATE_WINDOW_TICKS) {
@@ -280,7 +281,7 @@ public final class LoadMonitor {
         Totals start = recentTotals.remove();
         long elapsedNanos = Math.max(1, end.timeNanos() - start.timeNanos());
         return ownReport.toBuilder()
-                .setLoopCpuPercent((int) ((end.cpuNanos() - start.cpuNanos()) * 100 / elapsedNanos))
+                .setLoopCpuPercent((int) (Math.max(0, end.cpuNanos() - start.cpuNanos()) * 100 / elapsedNanos))
                 .setRequestsPerSecond((int) ((end.requestCount() - start.requestCount()) * 1e9 / elapsedNanos));
     }
 

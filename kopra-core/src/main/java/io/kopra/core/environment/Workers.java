@@ -20,15 +20,19 @@ public interface Workers {
     }
 
     /**
- * Like {@link #submitJob}, for a job that usually takes microseconds, but may block or never return. The event loop's thread
- * may run it between two events, provided that another thread continues the loop if it takes long.
- */
-default <T> void submitInlineableJob(Supplier<T> job, Consumer<T> onResult) { submitJob(job, onResult); }
+     * Like {@link #submitJob}, for a job that usually takes microseconds, but may block or never return. The event loop's thread
+     * may run it between two events, provided that another thread continues the loop if it takes long.
+     */
+    default <T> void submitInlineableJob(Supplier<T> job, Consumer<T> onResult) {
+        submitJob(job, onResult);
+    }
 
-/** Returns what to add to the CPU time of the event loop's thread, to get that of the loop itself without any jobs. */
-default long getLoopCpuOffsetNanos() { return 0; }
+    /** Returns what to add to the CPU time of the event loop's thread, to get that of the loop itself without any jobs. */
+    default long getLoopCpuOffsetNanos() {
+        return 0;
+    }
 
-/** Returns the number of jobs that can compute at the same time. */
+    /** Returns the number of jobs that can compute at the same time. */
     default int getProcessorCount() {
         return 1;
     }

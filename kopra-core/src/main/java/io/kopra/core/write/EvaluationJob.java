@@ -195,9 +195,11 @@ final class EvaluationJob {
         return inputs.size() == 1 && Evaluator.isShort(inputs.getFirst().extendedCall(), start);
     }
 
-    boolean isLarge() { return hasStartedWithPermit; }
+    boolean isLarge() {
+        return hasStartedWithPermit;
+    }
 
-List<Input> getInputs() {
+    List<Input> getInputs() {
         return inputs;
     }
 

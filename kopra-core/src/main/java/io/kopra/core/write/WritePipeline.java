@@ -326,7 +326,9 @@ public final class WritePipeline {
         Supplier<EvaluationJob> evaluation = () -> job.evaluateCalls(clock.getThreadClock());
         if (job.isShort()) {
             workers.submitShortJob(evaluation, onFinished);
-        } else if (job.isLarge()) { workers.submitJob(evaluation, onFinished); } else {
+        } else if (job.isLarge()) {
+            workers.submitJob(evaluation, onFinished);
+        } else {
             workers.submitInlineableJob(evaluation, onFinished);
         }
     }

@@ -1,6 +1,7 @@
 package io.kopra.server.reactor;
 
 import java.time.Duration;
+
 /** Decides whether the event loop runs jobs itself. That saves CPU, but lengthens its iterations. */
 final class InlinePolicy {
     /** Of the interval, for the mean iteration with its jobs. */
@@ -19,7 +20,9 @@ final class InlinePolicy {
     private long workerNanos;
     private volatile long backoffEndNanos;
 
-    InlinePolicy(long intervalNanos) { this.intervalNanos = intervalNanos; }
+    InlinePolicy(long intervalNanos) {
+        this.intervalNanos = intervalNanos;
+    }
 
     boolean canRunJobs(long nowNanos) {
         return meanWorkNanos < MAX_BUSY_FRACTION * intervalNanos && nowNanos >= backoffEndNanos;
@@ -32,14 +35,20 @@ final class InlinePolicy {
     }
 
     /** Counts an inlineable job that a worker has run. */
-    void recordWorkerJob(long durationNanos) { workerNanos += durationNanos; }
+    void recordWorkerJob(long durationNanos) {
+        workerNanos += durationNanos;
+    }
 
     /** A thread that has lost the loop calls this too. */
-void recordInlineJob(long startNanos, long endNanos) {
-long excessNanos = endNanos - startNanos - SLOW_JOB_NANOS;
-if (excessNanos > 0) { backoffEndNanos = endNanos + Math.min(BACKOFF_FACTOR * excessNanos, MAX_BACKOFF_NANOS); }
-}
+    void recordInlineJob(long startNanos, long endNanos) {
+        long excessNanos = endNanos - startNanos - SLOW_JOB_NANOS;
+        if (excessNanos > 0) {
+            backoffEndNanos = endNanos + Math.min(BACKOFF_FACTOR * excessNanos, MAX_BACKOFF_NANOS);
+        }
+    }
 
     /** Called when a job has kept the loop's thread. */
-    void recordReplacement(long nowNanos) { backoffEndNanos = nowNanos + MAX_BACKOFF_NANOS; }
+    void recordReplacement(long nowNanos) {
+        backoffEndNanos = nowNanos + MAX_BACKOFF_NANOS;
+    }
 }

@@ -1,14 +1,15 @@
 package io.kopra.server.reactor;
 
-import java.lang.management.ManagementFactory;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.time.Duration;
-import io.netty.util.concurrent.FastThreadLocalThread;
 import io.kopra.core.environment.Workers;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+
 /**
  * Owns the event loop's thread, and a spare one. If an inline job takes long, the spare thread continues the loop, and the
  * job keeps the former thread, which ends with it (journal/run-to-completion.md).
@@ -46,22 +47,32 @@ final class LoopWatchdog {
         spareThread = loopThread;
     }
 
-    Thread getLoopThread() { return loopThread; }
+    Thread getLoopThread() {
+        return loopThread;
+    }
 
     /** See {@link Workers#getLoopCpuOffsetNanos}. */
-    long getCpuOffsetNanos() { return cpuOffsetNanos; }
+    long getCpuOffsetNanos() {
+        return cpuOffsetNanos;
+    }
 
-    long getReplacementCount() { return replacementCount; }
+    long getReplacementCount() {
+        return replacementCount;
+    }
 
     /** The caller must not use the loop's state again, unless {@link #tryFinishJob} returns true. */
     void startJob(long startNanos) {
         jobStartNanos.set(startNanos);
-        if (isSpareParked) { LockSupport.unpark(spareThread); }
+        if (isSpareParked) {
+            LockSupport.unpark(spareThread);
+        }
     }
 
     /** Returns false if another thread has replaced the caller. */
     boolean tryFinishJob(long startNanos, long endNanos) {
-        if (!jobStartNanos.compareAndSet(startNanos, -startNanos)) { return false; }
+        if (!jobStartNanos.compareAndSet(startNanos, -startNanos)) {
+            return false;
+        }
         cpuOffsetNanos -= Math.min(endNanos - startNanos, WorkerPool.BLOCKED_NANOS);
         return true;
     }
@@ -76,7 +87,9 @@ final class LoopWatchdog {
     boolean joinThreads(Duration timeout) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         for (Thread thread : threads) {
-            if (!thread.join(Duration.ofNanos(deadlineNanos - System.nanoTime()))) { return false; }
+            if (!thread.join(Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
+                return false;
+            }
         }
         return true;
     }
@@ -97,7 +110,9 @@ final class LoopWatchdog {
             long ageNanos = SystemClock.INSTANCE.getMonotonicNanos() - Math.abs(startNanos);
             if (startNanos <= 0 && ageNanos > IDLE_NANOS) {
                 isSpareParked = true;
-                if (jobStartNanos.get() == startNanos) { LockSupport.park(this); }
+                if (jobStartNanos.get() == startNanos) {
+                    LockSupport.park(this);
+                }
                 isSpareParked = false;
             } else if (startNanos <= 0 || ageNanos < WorkerPool.BLOCKED_NANOS) {
                 LockSupport.parkNanos(this, POLL_NANOS);
@@ -112,7 +127,9 @@ final class LoopWatchdog {
         // A garbage collection may have paused both threads.
         LockSupport.parkNanos(this, WorkerPool.BLOCKED_NANOS);
         long ownerCpuNanos = THREADS.getThreadCpuTime(loopThread.threadId());
-        if (!jobStartNanos.compareAndSet(startNanos, -startNanos)) { return false; }
+        if (!jobStartNanos.compareAndSet(startNanos, -startNanos)) {
+            return false;
+        }
         cpuOffsetNanos += ownerCpuNanos - THREADS.getCurrentThreadCpuTime();
         replacementCount++;
         return true;

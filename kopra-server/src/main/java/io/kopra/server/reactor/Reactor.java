@@ -1,8 +1,5 @@
 package io.kopra.server.reactor;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.CountDownLatch;
-import java.lang.reflect.Field;
 import io.kopra.api.proto.StageDelays;
 import io.kopra.client.transport.FlushPacer;
 import io.kopra.core.environment.Workers;
@@ -10,14 +7,16 @@ import io.kopra.core.runtime.StageHistogram;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.util.concurrent.FastThreadLocalThread;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -38,11 +37,11 @@ public final class Reactor {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
     private static final long MAX_POLL_NANOS = Duration.ofHours(1).toNanos();
 
-/** The loop counts as loaded for this long after the pacer has delayed it. */
-private static final long LOADED_NANOS = Duration.ofMillis(100).toNanos();
+    /** The loop counts as loaded for this long after the pacer has delayed it. */
+    private static final long LOADED_NANOS = Duration.ofMillis(100).toNanos();
 
-/** Netty lets the owner be set only once. It uses the field only in {@code inEventLoop}. */
-private static final Field OWNING_THREAD = findOwningThreadField();
+    /** Netty lets the owner be set only once. It uses the field only in {@code inEventLoop}. */
+    private static final Field OWNING_THREAD = findOwningThreadField();
 
     private final FairQueue clientEvents = new FairQueue();
     private final List<Queue<Runnable>> queues = Arrays.stream(Priority.values())
@@ -58,8 +57,8 @@ private static final Field OWNING_THREAD = findOwningThreadField();
     private final StageHistogram iterationDelays = new StageHistogram("loop_iteration");
     private final StageHistogram wakeupDelays = new StageHistogram("loop_wakeup");
     private final LoopWatchdog watchdog;
-private final InlinePolicy inlinePolicy;
-private final CountDownLatch terminated = new CountDownLatch(1);
+    private final InlinePolicy inlinePolicy;
+    private final CountDownLatch terminated = new CountDownLatch(1);
     private final ManualIoEventLoop eventLoop;
 
     private LongSupplier finishIteration = () -> Long.MAX_VALUE;
@@ -68,8 +67,8 @@ private final CountDownLatch terminated = new CountDownLatch(1);
     private boolean isKeepingUp;
 
     private int peerOnlyIterationCount;
-private long inlineJobCount;
-private long jobWaitNanos;
+    private long inlineJobCount;
+    private long jobWaitNanos;
 
     /** A channel handler has called the protocol since the last flush. */
     private boolean hasUnflushedEvent;
@@ -78,8 +77,8 @@ private long jobWaitNanos;
     private volatile boolean isStopped;
     private volatile long iterationCount;
     private volatile long delayCount;
-private long lastDelayNanos;
-private volatile long busyNanos;
+    private long lastDelayNanos;
+    private volatile long busyNanos;
 
     /**
      * @param iterationInterval the time between iterations under load; zero turns pacing off
@@ -91,9 +90,9 @@ private volatile long busyNanos;
         pacer = new FlushPacer(intervalNanos, getNanos());
         Thread.UncaughtExceptionHandler exceptionHandler = (_, failure) -> reportFailure(failure);
         watchdog = new LoopWatchdog(this::runThread, exceptionHandler);
-inlinePolicy = new InlinePolicy(intervalNanos);
-workers = new WorkerPool(this::signalJobsFinished, watchdog::getCpuOffsetNanos, exceptionHandler);
-eventLoop = new ManualIoEventLoop(watchdog.getLoopThread(), EpollIoHandler.newFactory()) {
+        inlinePolicy = new InlinePolicy(intervalNanos);
+        workers = new WorkerPool(this::signalJobsFinished, watchdog::getCpuOffsetNanos, exceptionHandler);
+        eventLoop = new ManualIoEventLoop(watchdog.getLoopThread(), EpollIoHandler.newFactory()) {
             // Netty calls this again after it has enabled wake-ups, so no event is missed.
             @Override
             protected boolean canBlock() {
@@ -104,12 +103,14 @@ eventLoop = new ManualIoEventLoop(watchdog.getLoopThread(), EpollIoHandler.newFa
 
     /** Starts the thread. {@code finishIteration} ends each iteration, and returns the time of the next due work. */
     public void start(LongSupplier finishIteration) {
-        this.finishIteration = finishIteration; watchdog.getLoopThread().start();
+        this.finishIteration = finishIteration;
+        watchdog.getLoopThread().start();
     }
 
     /** Releases the file descriptors of a reactor that will not be started. Only its own thread can close them. */
     public void cancelStart() {
-        isStopped = true; watchdog.getLoopThread().start();
+        isStopped = true;
+        watchdog.getLoopThread().start();
     }
 
     public Workers getWorkers() {
@@ -179,15 +180,21 @@ eventLoop = new ManualIoEventLoop(watchdog.getLoopThread(), EpollIoHandler.newFa
     }
 
     /** Called on the loop. */
-public long getInlineJobCount() { return inlineJobCount; }
+    public long getInlineJobCount() {
+        return inlineJobCount;
+    }
 
-/** Returns how many inline jobs have kept the loop's thread. Called on the loop. */
-public long getThreadReplacementCount() { return watchdog.getReplacementCount(); }
+    /** Returns how many inline jobs have kept the loop's thread. Called on the loop. */
+    public long getThreadReplacementCount() {
+        return watchdog.getReplacementCount();
+    }
 
-/** Returns the total time of all iterations, without their waits for workers. */
-public long getBusyNanos() { return busyNanos; }
+    /** Returns the total time of all iterations, without their waits for workers. */
+    public long getBusyNanos() {
+        return busyNanos;
+    }
 
-public int getWorkerCount() {
+    public int getWorkerCount() {
         return workers.getThreadCount();
     }
 
@@ -197,7 +204,8 @@ public int getWorkerCount() {
 
     /** Makes the current event the last, after which the loop closes its sockets. Any thread may call this. */
     public void requestStop() {
-        isStopped = true; LockSupport.unpark(watchdog.getLoopThread());
+        isStopped = true;
+        LockSupport.unpark(watchdog.getLoopThread());
         eventLoop.wakeup();
     }
 
@@ -207,7 +215,9 @@ public int getWorkerCount() {
         if (watchdog.getLoopThread().getState() == Thread.State.NEW) {
             cancelStart();
         }
-        return terminated.await(STOP_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS) && workers.stop() && watchdog.joinThreads(WorkerPool.STOP_TIMEOUT);
+        return terminated.await(STOP_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                && workers.stop()
+                && watchdog.joinThreads(WorkerPool.STOP_TIMEOUT);
     }
 
     /** Counts bytes that wait in the {@link InputQueue}s of {@code priority}, and returns their new total. */
@@ -224,44 +234,50 @@ public int getWorkerCount() {
 
     private void runThread() {
         try {
-if (!isCurrentThread()) {
-adoptEventLoop();
-inlinePolicy.recordReplacement(getNanos());
-}
-runIterations();
-} catch (ThreadReplacedException _) {
-signalJobsFinished();
-return;
-} catch (RuntimeException | Error failure) {
-reportFailure(failure);
-}
-watchdog.stopSpareThread();
+            if (!isCurrentThread()) {
+                adoptEventLoop();
+                inlinePolicy.recordReplacement(getNanos());
+            }
+            runIterations();
+        } catch (ThreadReplacedException _) {
+            signalJobsFinished();
+            return;
+        } catch (RuntimeException | Error failure) {
+            reportFailure(failure);
+        }
+        watchdog.stopSpareThread();
         var _ = eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-        while (!eventLoop.isTerminated()) { eventLoop.runNow(); }
-terminated.countDown();
-}
+        while (!eventLoop.isTerminated()) {
+            eventLoop.runNow();
+        }
+        terminated.countDown();
+    }
 
-@SuppressWarnings("unchecked")
-private void adoptEventLoop() {
-try {
-((AtomicReference<Thread>) OWNING_THREAD.get(eventLoop)).set(Thread.currentThread());
-} catch (IllegalAccessException e) { throw new LinkageError("Cannot read " + OWNING_THREAD, e); }
-}
+    @SuppressWarnings("unchecked")
+    private void adoptEventLoop() {
+        try {
+            ((AtomicReference<Thread>) OWNING_THREAD.get(eventLoop)).set(Thread.currentThread());
+        } catch (IllegalAccessException e) {
+            throw new LinkageError("Cannot read " + OWNING_THREAD, e);
+        }
+    }
 
-private static Field findOwningThreadField() {
-try {
-Field field = ManualIoEventLoop.class.getDeclaredField("owningThread");
-field.setAccessible(true);
-return field;
-} catch (NoSuchFieldException e) { throw new LinkageError("ManualIoEventLoop has no field owningThread", e); }
-}
+    private static Field findOwningThreadField() {
+        try {
+            Field field = ManualIoEventLoop.class.getDeclaredField("owningThread");
+            field.setAccessible(true);
+            return field;
+        } catch (NoSuchFieldException e) {
+            throw new LinkageError("ManualIoEventLoop has no field owningThread", e);
+        }
+    }
 
     private void runIterations() {
         boolean wasDelayed = false;
         while (true) {
             long startNanos = getNanos();
             workers.startRound();
-jobWaitNanos = 0;
+            jobWaitNanos = 0;
             int eventCount = runEvents(startNanos);
             if (isStopped) {
                 return;
@@ -272,12 +288,12 @@ jobWaitNanos = 0;
                 return;
             }
             dispatchUnlessInline();
-for (Runnable task; (task = flushTasks.poll()) != null; ) {
+            for (Runnable task; (task = flushTasks.poll()) != null; ) {
                 task.run();
             }
             iterationCount = Math.incrementExact(iterationCount);
             runInlineJobs(startNanos + intervalNanos);
-recordIteration(getNanos() - startNanos);
+            recordIteration(getNanos() - startNanos);
             if (wasDelayed) {
                 pacer.recordDelay(eventCount);
             }
@@ -287,38 +303,42 @@ recordIteration(getNanos() - startNanos);
     }
 
     private void recordIteration(long durationNanos) {
-iterationDelays.recordDelay(durationNanos);
-inlinePolicy.recordIteration(durationNanos - jobWaitNanos);
-busyNanos = getBusyNanos() + durationNanos - jobWaitNanos;
-}
+        iterationDelays.recordDelay(durationNanos);
+        inlinePolicy.recordIteration(durationNanos - jobWaitNanos);
+        busyNanos = getBusyNanos() + durationNanos - jobWaitNanos;
+    }
 
-/** At light load, the watchdog would cost more wake-ups than a worker. */
-private boolean canRunJobsInline(long nowNanos) {
-return nowNanos - lastDelayNanos < LOADED_NANOS && inlinePolicy.canRunJobs(nowNanos) && !isStopped;
-}
+    /** At light load, the watchdog would cost more wake-ups than a worker. */
+    private boolean canRunJobsInline(long nowNanos) {
+        return nowNanos - lastDelayNanos < LOADED_NANOS && inlinePolicy.canRunJobs(nowNanos) && !isStopped;
+    }
 
-private void dispatchUnlessInline() {
-long nowNanos = getNanos();
-if (!canRunJobsInline(nowNanos)) { workers.dispatchJobs(nowNanos); }
-}
+    private void dispatchUnlessInline() {
+        long nowNanos = getNanos();
+        if (!canRunJobsInline(nowNanos)) {
+            workers.dispatchJobs(nowNanos);
+        }
+    }
 
-/** Runs inlineable jobs until {@code deadlineNanos} if the loop has time for them, and passes all other jobs to workers. */
-private void runInlineJobs(long deadlineNanos) {
-long nowNanos = getNanos();
-while (workers.hasInlineableJobs() && nowNanos < deadlineNanos && canRunJobsInline(nowNanos)) {
-Runnable job = workers.takeInlineableJob();
-long startNanos = nowNanos;
-inlineJobCount++;
-watchdog.startJob(startNanos);
-job.run();
-nowNanos = getNanos();
-inlinePolicy.recordInlineJob(startNanos, nowNanos);
-if (!watchdog.tryFinishJob(startNanos, nowNanos)) { throw new ThreadReplacedException(); }
-}
-workers.dispatchJobs(nowNanos);
-}
+    /** Runs inlineable jobs until {@code deadlineNanos} if the loop has time for them, and passes all other jobs to workers. */
+    private void runInlineJobs(long deadlineNanos) {
+        long nowNanos = getNanos();
+        while (workers.hasInlineableJobs() && nowNanos < deadlineNanos && canRunJobsInline(nowNanos)) {
+            Runnable job = workers.takeInlineableJob();
+            long startNanos = nowNanos;
+            inlineJobCount++;
+            watchdog.startJob(startNanos);
+            job.run();
+            nowNanos = getNanos();
+            inlinePolicy.recordInlineJob(startNanos, nowNanos);
+            if (!watchdog.tryFinishJob(startNanos, nowNanos)) {
+                throw new ThreadReplacedException();
+            }
+        }
+        workers.dispatchJobs(nowNanos);
+    }
 
-/** Runs events and the callbacks of jobs, so that as many as possible take part in this iteration's flush. */
+    /** Runs events and the callbacks of jobs, so that as many as possible take part in this iteration's flush. */
     private int runEvents(long startNanos) {
         long deadlineNanos = startNanos + MAX_EVENT_NANOS;
         long jobDeadlineNanos = startNanos + intervalNanos / 2;
@@ -326,17 +346,19 @@ workers.dispatchJobs(nowNanos);
         runJobCallbacks();
         if (isKeepingUp) {
             // Every queue will be served, so the workers can run the jobs of these requests beside the other events.
-            eventCount += runQueue(getQueue(Priority.CLIENT), jobDeadlineNanos); dispatchUnlessInline(); }
+            eventCount += runQueue(getQueue(Priority.CLIENT), jobDeadlineNanos);
+            dispatchUnlessInline();
+        }
         eventCount += runQueue(getQueue(Priority.STORAGE), deadlineNanos);
         eventCount += runQueue(getQueue(Priority.LIVE), deadlineNanos);
         eventCount += runClientEvents(deadlineNanos);
         eventCount += runQueue(getQueue(Priority.BULK), deadlineNanos);
         isKeepingUp = getNanos() < deadlineNanos;
-long inlineDeadlineNanos = startNanos + 2 * intervalNanos;
-do {
-runInlineJobs(inlineDeadlineNanos);
-runJobCallbacks();
-} while (workers.hasInlineableJobs() && getNanos() < inlineDeadlineNanos);
+        long inlineDeadlineNanos = startNanos + 2 * intervalNanos;
+        do {
+            runInlineJobs(inlineDeadlineNanos);
+            runJobCallbacks();
+        } while (workers.hasInlineableJobs() && getNanos() < inlineDeadlineNanos);
         awaitJobs(jobDeadlineNanos);
         // Under load, the sync that the previous flush started ends at about this time.
         return eventCount + runQueue(getQueue(Priority.STORAGE), deadlineNanos);
@@ -389,7 +411,7 @@ runJobCallbacks();
             workers.dispatchJobs(nowNanos);
             if (!workers.hasCallbacks()) {
                 LockSupport.parkNanos(this, deadlineNanos - nowNanos);
-jobWaitNanos += getNanos() - nowNanos;
+                jobWaitNanos += getNanos() - nowNanos;
             }
             isAwaitingJobs = false;
             runJobCallbacks();
@@ -401,9 +423,9 @@ jobWaitNanos += getNanos() - nowNanos;
             return false;
         }
         delayCount = Math.incrementExact(delayCount);
-lastDelayNanos = endNanos;
-// A procedure may have interrupted this thread, which would turn parking into spinning.
-boolean _ = Thread.interrupted();
+        lastDelayNanos = endNanos;
+        // A procedure may have interrupted this thread, which would turn parking into spinning.
+        boolean _ = Thread.interrupted();
         for (long remainingNanos; !isStopped && (remainingNanos = endNanos - getNanos()) > 0; ) {
             LockSupport.parkNanos(this, remainingNanos);
         }
@@ -434,7 +456,8 @@ boolean _ = Thread.interrupted();
     }
 
     private void signalJobsFinished() {
-        if (isAwaitingJobs) { LockSupport.unpark(watchdog.getLoopThread());
+        if (isAwaitingJobs) {
+            LockSupport.unpark(watchdog.getLoopThread());
         }
         eventLoop.wakeup();
     }
@@ -443,6 +466,8 @@ boolean _ = Thread.interrupted();
         return SystemClock.INSTANCE.getMonotonicNanos();
     }
 
-/** Unwinds the stack of a thread that no longer owns the loop. */
-private static final class ThreadReplacedException extends RuntimeException { private static final long serialVersionUID = 1L; }
+    /** Unwinds the stack of a thread that no longer owns the loop. */
+    private static final class ThreadReplacedException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+    }
 }

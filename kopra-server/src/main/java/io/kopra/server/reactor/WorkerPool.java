@@ -1,9 +1,8 @@
 package io.kopra.server.reactor;
 
-import java.util.ArrayDeque;
-import java.util.function.LongSupplier;
 import io.kopra.core.environment.Workers;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -12,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,20 +43,23 @@ final class WorkerPool implements Workers {
     private final Queue<Job<?>> queuedJobs = new ConcurrentLinkedQueue<>();
     private final Queue<Job<?>> finishedJobs = new ConcurrentLinkedQueue<>();
     private final Queue<Job<?>> inlineableJobs = new ArrayDeque<>();
-private final AtomicInteger queuedJobCount = new AtomicInteger();
+    private final AtomicInteger queuedJobCount = new AtomicInteger();
     private final List<Worker> workers = new CopyOnWriteArrayList<>();
     private final Runnable onQueueDrained;
-private final LongSupplier loopCpuOffsetNanos;
+    private final LongSupplier loopCpuOffsetNanos;
     private final Thread.UncaughtExceptionHandler exceptionHandler;
 
     private volatile boolean isStopped;
     private long meanJobNanos;
     private int round;
     private int roundJobCount;
-private long inlineableWorkerNanos;
+    private long inlineableWorkerNanos;
 
-    WorkerPool(Runnable onQueueDrained, LongSupplier loopCpuOffsetNanos, Thread.UncaughtExceptionHandler exceptionHandler) {
-this.loopCpuOffsetNanos = loopCpuOffsetNanos;
+    WorkerPool(
+            Runnable onQueueDrained,
+            LongSupplier loopCpuOffsetNanos,
+            Thread.UncaughtExceptionHandler exceptionHandler) {
+        this.loopCpuOffsetNanos = loopCpuOffsetNanos;
         this.onQueueDrained = onQueueDrained;
         this.exceptionHandler = exceptionHandler;
     }
@@ -64,40 +67,48 @@ this.loopCpuOffsetNanos = loopCpuOffsetNanos;
     @Override
     public <T> void submitJob(Supplier<T> job, Consumer<T> onResult) {
         roundJobCount++;
-        queueJob(new Job<>(job, onResult, round)); }
+        queueJob(new Job<>(job, onResult, round));
+    }
 
-@Override
-public <T> void submitInlineableJob(Supplier<T> job, Consumer<T> onResult) {
-roundJobCount++;
-inlineableJobs.add(new Job<>(job, onResult, round));
-}
+    @Override
+    public <T> void submitInlineableJob(Supplier<T> job, Consumer<T> onResult) {
+        roundJobCount++;
+        inlineableJobs.add(new Job<>(job, onResult, round));
+    }
 
-@Override
-public long getLoopCpuOffsetNanos() { return loopCpuOffsetNanos.getAsLong(); }
+    @Override
+    public long getLoopCpuOffsetNanos() {
+        return loopCpuOffsetNanos.getAsLong();
+    }
 
-boolean hasInlineableJobs() { return !inlineableJobs.isEmpty(); }
+    boolean hasInlineableJobs() {
+        return !inlineableJobs.isEmpty();
+    }
 
-/** Takes a job that {@link #dispatchJobs} would pass to a worker. The result uses no state of the loop, and throws nothing. */
-Runnable takeInlineableJob() {
-Job<?> job = inlineableJobs.remove();
-return () -> {
-try {
-job.computeResult();
-finishedJobs.add(job);
-} catch (RuntimeException | Error failure) {
-reportFailure(Thread.currentThread(), failure);
-}
-};
-}
+    /** Takes a job that {@link #dispatchJobs} would pass to a worker. The result uses no state of the loop, and throws nothing. */
+    Runnable takeInlineableJob() {
+        Job<?> job = inlineableJobs.remove();
+        return () -> {
+            try {
+                job.computeResult();
+                finishedJobs.add(job);
+            } catch (RuntimeException | Error failure) {
+                reportFailure(Thread.currentThread(), failure);
+            }
+        };
+    }
 
-/** Returns the time that workers have spent on inlineable jobs since the previous call. */
-long takeInlineableWorkerNanos() {
-long workerNanos = inlineableWorkerNanos;
-inlineableWorkerNanos = 0;
-return workerNanos;
-}
+    /** Returns the time that workers have spent on inlineable jobs since the previous call. */
+    long takeInlineableWorkerNanos() {
+        long workerNanos = inlineableWorkerNanos;
+        inlineableWorkerNanos = 0;
+        return workerNanos;
+    }
 
-private void queueJob(Job<?> job) { queuedJobCount.incrementAndGet(); queuedJobs.add(job); }
+    private void queueJob(Job<?> job) {
+        queuedJobCount.incrementAndGet();
+        queuedJobs.add(job);
+    }
 
     @Override
     public <T> void submitShortJob(Supplier<T> job, Consumer<T> onResult) {
@@ -133,7 +144,7 @@ private void queueJob(Job<?> job) { queuedJobCount.incrementAndGet(); queuedJobs
         Job<?> job = finishedJobs.poll();
         if (job != null && job.durationNanos > 0) {
             meanJobNanos += (Math.min(job.durationNanos, BLOCKED_NANOS) - meanJobNanos) / 64;
-inlineableWorkerNanos += job.isInlineable ? job.durationNanos : 0;
+            inlineableWorkerNanos += job.isInlineable ? job.durationNanos : 0;
         }
         if (job != null && job.round == round) {
             roundJobCount--;
@@ -143,8 +154,11 @@ inlineableWorkerNanos += job.isInlineable ? job.durationNanos : 0;
 
     /** Wakes the workers that the queue needs. Returns whether jobs were queued; if so, it must be called again soon. */
     boolean dispatchJobs(long nowNanos) {
-        for (Job<?> job; (job = inlineableJobs.poll()) != null; ) { job.isInlineable = true; queueJob(job); }
-int jobCount = queuedJobCount.get();
+        for (Job<?> job; (job = inlineableJobs.poll()) != null; ) {
+            job.isInlineable = true;
+            queueJob(job);
+        }
+        int jobCount = queuedJobCount.get();
         if (jobCount == 0) {
             return false;
         }
@@ -218,7 +232,7 @@ int jobCount = queuedJobCount.get();
         /** Zero for a job that ran on the event loop. */
         private long durationNanos;
 
-private boolean isInlineable;
+        private boolean isInlineable;
 
         @SuppressWarnings("NullAway.Init") // Set before the job is published to the loop.
         private T result;

@@ -44,7 +44,9 @@ class InlineJobsTest {
         for (int count = 0; count < 2; count++) {
             runInline(() -> {
                 results.add(Thread.currentThread());
-                while (isSpinning && released.getCount() > 0) { Thread.onSpinWait(); }
+                while (isSpinning && released.getCount() > 0) {
+                    Thread.onSpinWait();
+                }
                 Uninterruptibles.awaitUninterruptibly(released);
                 return "returned";
             });
@@ -74,7 +76,9 @@ class InlineJobsTest {
     @Test
     void stopsIfAJobThrows() throws Exception {
         IllegalStateException failure = new IllegalStateException();
-        runInline(() -> { throw failure; });
+        runInline(() -> {
+            throw failure;
+        });
 
         assertThat(takeNext(results)).isSameAs(failure);
         assertThat(reactor.isStopped()).isTrue();
@@ -96,8 +100,15 @@ class InlineJobsTest {
 
     /** Submits a job until the loop's thread runs it. */
     private void runInline(Supplier<Object> job) {
-        reactor.submitEvent(Priority.CLIENT, () -> reactor.getWorkers().submitInlineableJob(
-            () -> reactor.isCurrentThread() ? job.get() : RAN_ON_WORKER,
-            result -> { if (result.equals(RAN_ON_WORKER)) { runInline(job); } else { results.add(reactor.isCurrentThread() ? result : "callback outside the loop"); } }));
+        reactor.submitEvent(
+                Priority.CLIENT,
+                () -> reactor.getWorkers()
+                        .submitInlineableJob(() -> reactor.isCurrentThread() ? job.get() : RAN_ON_WORKER, result -> {
+                            if (result.equals(RAN_ON_WORKER)) {
+                                runInline(job);
+                            } else {
+                                results.add(reactor.isCurrentThread() ? result : "callback outside the loop");
+                            }
+                        }));
     }
 }

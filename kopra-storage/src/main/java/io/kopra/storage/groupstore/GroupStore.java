@@ -332,6 +332,14 @@ public final class GroupStore implements OrderedStore, Closeable {
                 || generations.getCurrent().active().getSkippedKeyCount() > SKIPS_PER_CHECKPOINT;
     }
 
+    /** Returns whether writes wait for the running checkpoint, or soon will. Any thread may call this. */
+    public boolean isCheckpointBehind() {
+        Generation generation = generations.getCurrent();
+        return checkpointLock.hasQueuedThreads()
+                || (generation.frozen() != null
+                        && generation.active().getPublishedBytes() > settings.memtableBytes() / 2);
+    }
+
     private boolean isMemtableFull() {
         return generations.getCurrent().active().getPublishedBytes() >= settings.memtableBytes();
     }

@@ -1,7 +1,7 @@
 package io.kopra.storage.wal;
 
-import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -57,11 +57,17 @@ public final class LocalWalDirectory implements WalDirectory {
             SystemCalls.evictFile(file);
         }
         try {
-            if (!usesDirectIo) { return new LocalWalFile(file, FileChannel.open(file, CREATE, READ, WRITE)); }
-WalFile plainFile = new LocalWalFile(file, FileChannel.open(file, CREATE, READ, WRITE, loadDirectOption()));
-try {
-return new WriteThroughFile(plainFile, new LocalWalFile(file, FileChannel.open(file, WRITE, DSYNC, loadDirectOption())));
-} catch (IOException e) { plainFile.close(); throw e; }
+            if (!usesDirectIo) {
+                return new LocalWalFile(file, FileChannel.open(file, CREATE, READ, WRITE));
+            }
+            WalFile plainFile = new LocalWalFile(file, FileChannel.open(file, CREATE, READ, WRITE, loadDirectOption()));
+            try {
+                return new WriteThroughFile(
+                        plainFile, new LocalWalFile(file, FileChannel.open(file, WRITE, DSYNC, loadDirectOption())));
+            } catch (IOException e) {
+                plainFile.close();
+                throw e;
+            }
         } catch (IOException e) {
             throw classifyAllocationFailure(e);
         }

@@ -24,8 +24,10 @@ public interface WalFile extends Closeable {
     void writeBlocks(long offset, ByteBuffer source) throws IOException;
 
     /** Like {@link #writeBlocks}, for the only write before a {@link #syncData}. It may do the work of both. */
-default void writeBlocksForSync(long offset, ByteBuffer source) throws IOException { writeBlocks(offset, source); }
+    default void writeBlocksForSync(long offset, ByteBuffer source) throws IOException {
+        writeBlocks(offset, source);
+    }
 
-/** Makes the content and size of the file durable, as {@code fdatasync} does. */
+    /** Makes the content and size of the file durable, as {@code fdatasync} does. */
     void syncData() throws IOException;
 }

@@ -1,0 +1,2 @@
+/** The scheduling policies of a node's threads. */
+package io.kopra.server.scheduling;

@@ -1,21 +1,16 @@
 package io.kopra.server.scheduling;
 
+import static io.kopra.server.scheduling.ProcessThreads.findFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import io.kopra.core.model.InvariantViolationError;
-import java.io.File;
-import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -36,7 +31,7 @@ final class ThreadPolicies {
     private static final MemorySegment ZERO_PRIORITY = Arena.global().allocate(JAVA_INT);
 
     private final Pattern backgroundNames;
-    private Map<String, Boolean> isBackgroundByThreadId = Map.of();
+    private Map<Integer, Boolean> isBackgroundByThreadId = Map.of();
     private int backgroundPolicy = SCHED_OTHER;
 
     ThreadPolicies(Pattern backgroundNames) {
@@ -55,14 +50,16 @@ final class ThreadPolicies {
 
     /** Also corrects the threads that have started since the previous call, since they inherit their creator's policy. */
     void setBackgroundPolicy(int policy) {
-        String[] threadIds = new File("/proc/self/task").list();
-        Map<String, Boolean> currentThreads = new HashMap<>();
+        List<Integer> threadIds = ProcessThreads.listThreadIds();
+        Map<Integer, Boolean> currentThreads = new HashMap<>();
         // Without a free file descriptor, the known threads must still get their priority back.
-        for (String threadId : threadIds == null ? isBackgroundByThreadId.keySet() : Arrays.asList(threadIds)) {
+        for (int threadId : threadIds.isEmpty() ? isBackgroundByThreadId.keySet() : threadIds) {
             Boolean wasBackground = isBackgroundByThreadId.get(threadId);
-            boolean isBackground = wasBackground == null ? hasBackgroundName(threadId) : wasBackground;
+            boolean isBackground = wasBackground == null
+                    ? backgroundNames.matcher(ProcessThreads.readName(threadId)).lookingAt()
+                    : wasBackground;
             if (wasBackground == null || (isBackground && policy != backgroundPolicy)) {
-                boolean _ = trySetPolicy(Integer.parseInt(threadId), isBackground ? policy : SCHED_OTHER);
+                boolean _ = trySetPolicy(threadId, isBackground ? policy : SCHED_OTHER);
             }
             currentThreads.put(threadId, isBackground);
         }
@@ -84,21 +81,5 @@ final class ThreadPolicies {
         } catch (Throwable e) {
             throw new InvariantViolationError("Cannot call sched_setscheduler", e);
         }
-    }
-
-    private boolean hasBackgroundName(String threadId) {
-        try {
-            return backgroundNames
-                    .matcher(
-                            Files.readString(Path.of("/proc/self/task", threadId, "comm"), StandardCharsets.ISO_8859_1))
-                    .lookingAt();
-        } catch (IOException _) {
-            return false;
-        }
-    }
-
-    private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
     }
 }

@@ -3,6 +3,7 @@ package io.kopra.server.scheduling;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.math.BigInteger;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -54,9 +55,19 @@ class BackgroundSchedulerTest {
     @Test
     void countsTheIdleTimeOfTheAllowedCpusOnly() {
         assertThat(AvailableCpuMeter.sumIdleNanos(
-                        "Cpus_allowed:\t1,00000002\n",
-                        "cpu  9 9 9 9 9\ncpu0 9 9 9 9 9\ncpu1 9 9 9 1 2\ncpu32 9 9 9 4 0\n"))
+                        BigInteger.TWO.setBit(32), "cpu  9 9 9 9 9\ncpu0 9 9 9 9 9\ncpu1 9 9 9 1 2\ncpu32 9 9 9 4 0\n"))
                 .isEqualTo(70_000_000);
+    }
+
+    @Test
+    void pinsAThreadToOneCpu() throws Exception {
+        int cpu = ProcessThreads.readAllowedCpus().bitLength() - 1;
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            executor.execute(() -> CollectorAffinity.pinThread(ThreadPolicies.CURRENT_THREAD, cpu));
+            assertThat(executor.submit(() -> ProcessThreads.readFile("/proc/thread-self/status"))
+                            .get())
+                    .contains("Cpus_allowed_list:\t" + cpu + "\n");
+        }
     }
 
     private boolean runSteps(int stepCount, double busyFraction, boolean isStoreBehind, double availableCores) {

@@ -1,5 +1,6 @@
 package io.kopra.bench;
 
+import java.nio.file.Path;
 import io.kopra.bench.interference.InterferenceKind;
 import java.time.Duration;
 import java.time.Instant;
@@ -183,6 +184,12 @@ public final class BenchOptions {
             description = "outage: cut nothing. The cut of --outage-site is expected at --cut-after if that is given,"
                     + " and otherwise detected from the nodes' status.")
     public boolean isCutExternal;
+
+    @Option(
+            names = "--interference-config",
+            paramLabel = "FILE",
+            description = "The client configuration of --interference, as with another certificate. Default: --config.")
+    public @Nullable Path interferenceConfigFile;
 
     @Option(
             names = "--surge-factor",

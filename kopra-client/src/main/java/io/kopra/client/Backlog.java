@@ -21,7 +21,7 @@ final class Backlog {
     private static final long SHORT_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** An overload ends after this time without a refusal. */
-    private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** A caller with no more concurrent calls is never refused, and so gets its whole timeout. */
     private static final int MIN_REFUSED_SIZE = 256;
@@ -53,6 +53,15 @@ final class Backlog {
         return isOverloaded;
     }
 
+    /** Takes over the overload of another queue for the same node. */
+    void adoptOverload(Backlog other) {
+        if (other.isOverloaded && !isOverloaded) {
+            isOverloaded = true;
+            startNanos = other.startNanos;
+            overloadEndNanos = other.overloadEndNanos;
+        }
+    }
+
     /** Returns the requests that reach the queue for each one that the node answers. */
     double computeDemandRatio() {
         return arrivalsPerSecond / Math.max(1, answersPerSecond);
@@ -61,7 +70,7 @@ final class Backlog {
     /** Called once per tick, with the numbers of waiting and of outstanding requests. Their sum is constant in a closed loop. */
     void recordSize(int size, int outstandingCount, long lastRefusalNanos, long nowNanos) {
         isOverloaded &= nowNanos - overloadEndNanos < 0;
-        if (size == 0 && !isOverloaded) {
+        if (size == 0 && !isOverloaded && nowNanos - lastRefusalNanos > SAMPLE_NANOS) {
             startNanos = nowNanos;
             maxSize = 0;
         }
@@ -80,8 +89,7 @@ final class Backlog {
         if (isGrowing
                 && nowNanos - lastRefusalNanos <= elapsedNanos
                 && ageNanos >= MIN_OVERLOAD_AGE_NANOS
-                && estimateDrainNanos(size)
-                        >= (ageNanos >= MAX_BURST_AGE_NANOS ? SHORT_DRAIN_NANOS : LONG_DRAIN_NANOS)) {
+                && estimateDrainNanos(size + outstandingCount) >= (ageNanos >= MAX_BURST_AGE_NANOS ? SHORT_DRAIN_NANOS : LONG_DRAIN_NANOS)) {
             isOverloaded = true;
             overloadEndNanos = nowNanos + RECOVERY_NANOS;
         }

@@ -20,9 +20,10 @@ final class NodeWindows {
 
     NodeWindows(EventLoop eventLoop, Consumer<Operation> onResume, Consumer<Operation> onFinish) {
         this.eventLoop = eventLoop;
-        readWindow = new RequestWindow(onResume, onFinish);
-        commitWindow = new RequestWindow(onResume, onFinish);
-        forwardedWindow = new RequestWindow(onResume, onFinish);
+        readWindow = new RequestWindow(0, onResume, onFinish);
+        commitWindow = new RequestWindow(0, onResume, onFinish);
+        // First attempts bypass this window, so fewer retries would not be refused less. It allows one refusal for each answer.
+        forwardedWindow = new RequestWindow(1, onResume, onFinish);
         windows = List.of(readWindow, commitWindow, forwardedWindow);
     }
 
@@ -72,6 +73,9 @@ final class NodeWindows {
     private void runTick() {
         isTickScheduled = false;
         windows.forEach(window -> window.runTick(System.nanoTime()));
+        readWindow.getBacklog().adoptOverload(commitWindow.getBacklog());
+        commitWindow.getBacklog().adoptOverload(readWindow.getBacklog());
+        forwardedWindow.getBacklog().adoptOverload(commitWindow.getBacklog());
         if (windows.stream().anyMatch(RequestWindow::isLimited)) {
             scheduleTick();
         }

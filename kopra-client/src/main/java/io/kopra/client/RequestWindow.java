@@ -24,8 +24,19 @@ final class RequestWindow {
 
     private static final double MAX_DEMAND_RATIO = 5;
 
-    /** One burst of refusals, as after a pause or a failover, leaves this fraction of the outstanding requests. */
-    private static final double MIN_FRACTION_PER_TICK = 0.75;
+    /**
+     * A tick's refusals leave this fraction of the limit. Those that follow within the node's queue delay, which is five ticks, are for
+     * requests that were sent before the limit fell.
+     */
+    private static final double MIN_FRACTION_PER_TICK = 0.93;
+
+    /** The same fraction if the node has answered nothing for {@link #MAX_ANSWER_GAP_NANOS}. */
+    private static final double MIN_UNANSWERED_FRACTION_PER_TICK = 0.75;
+
+    private static final long MAX_ANSWER_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Replaces the doubling in an overload, where that would fill the node's queue with twice what it admits. */
+    private static final double OVERLOAD_RECOVERY_INCREASE = 0.25;
 
     /** After this time without a refusal, each answer raises the limit by one, which doubles it per round trip. */
     private static final long RECOVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -33,6 +44,7 @@ final class RequestWindow {
     private static final Response HELD_RESPONSE =
             RetryState.createErrorResponse(ErrorCode.OVERLOADED, "The node cannot keep up with this client's requests");
 
+    private final double minIncrease;
     private final Consumer<Operation> onResume;
     private final Consumer<Operation> onFinish;
     private final Deque<Operation> waitingOperations = new ArrayDeque<>();
@@ -43,6 +55,7 @@ final class RequestWindow {
     private int maxOutstandingCount;
 
     private long lastRefusalNanos;
+    private long lastAnswerNanos;
 
     /** Replaced whenever the window becomes limited. */
     private Backlog backlog = new Backlog(0);
@@ -53,8 +66,9 @@ final class RequestWindow {
     private double tickMinLimit;
     private long tickNanos;
 
-    /** A waiting operation goes to {@code onResume} when a slot is free, or to {@code onFinish} when it is refused. */
-    RequestWindow(Consumer<Operation> onResume, Consumer<Operation> onFinish) {
+    /** A waiting operation goes to {@code onResume} when a slot is free, or to {@code onFinish} when it is refused. Each answer raises the limit by at least {@code minIncrease}. */
+    RequestWindow(double minIncrease, Consumer<Operation> onResume, Consumer<Operation> onFinish) {
+        this.minIncrease = minIncrease;
         this.onResume = onResume;
         this.onFinish = onFinish;
     }
@@ -91,14 +105,22 @@ final class RequestWindow {
     void releaseSlot(RetryState.Step step, boolean isRefusal, long nowNanos) {
         if (isRefusal) {
             lowerLimit(nowNanos);
-        } else if (step == RetryState.Step.FINISH && isLimited()) {
-            backlog.countAnswer();
-            limit += nowNanos - lastRefusalNanos > RECOVERY_NANOS
-                    ? 1
-                    : INCREASE_PER_ARRIVAL * Math.max(1, Math.min(backlog.computeDemandRatio(), MAX_DEMAND_RATIO));
+        } else if (step == RetryState.Step.FINISH) {
+            lastAnswerNanos = nowNanos;
+            if (isLimited()) {
+                backlog.countAnswer();
+                limit += Math.max(minIncrease, computeIncrease(nowNanos));
+            }
         }
         outstandingCount--;
         resumeOperations();
+    }
+
+    private double computeIncrease(long nowNanos) {
+        if (nowNanos - lastRefusalNanos > RECOVERY_NANOS) {
+            return backlog.isOverloaded() ? OVERLOAD_RECOVERY_INCREASE : 1;
+        }
+        return INCREASE_PER_ARRIVAL * Math.max(1, Math.min(backlog.computeDemandRatio(), MAX_DEMAND_RATIO));
     }
 
     void runTick(long nowNanos) {
@@ -123,6 +145,10 @@ final class RequestWindow {
         }
     }
 
+    Backlog getBacklog() {
+        return backlog;
+    }
+
     /** Resumes every waiting operation. */
     void removeLimit() {
         limit = Double.POSITIVE_INFINITY;
@@ -135,7 +161,8 @@ final class RequestWindow {
             maxOutstandingCount = outstandingCount;
         }
         if (tickRefusalCount++ == 0) {
-            tickMinLimit = Math.max(MIN_LIMIT, MIN_FRACTION_PER_TICK * Math.min(limit, maxOutstandingCount));
+            double minFraction = nowNanos - lastAnswerNanos < MAX_ANSWER_GAP_NANOS ? MIN_FRACTION_PER_TICK : MIN_UNANSWERED_FRACTION_PER_TICK;
+            tickMinLimit = Math.max(MIN_LIMIT, minFraction * Math.min(limit, maxOutstandingCount));
         }
         limit = Math.max(tickMinLimit, Math.min(limit, 2.0 * maxOutstandingCount) - 1);
         lastRefusalNanos = nowNanos;

@@ -18,7 +18,7 @@ class RequestWindowTest {
 
     private final List<Operation> sentOperations = new ArrayList<>();
     private final List<Operation> finishedOperations = new ArrayList<>();
-    private final RequestWindow window = new RequestWindow(this::sendOperation, this::finishOperation);
+    private final RequestWindow window = new RequestWindow(0, this::sendOperation, this::finishOperation);
     private long nowNanos;
     private long maxLatencyNanos;
     private long maxRefusalDelayNanos;
@@ -68,7 +68,10 @@ class RequestWindowTest {
         assertThat(answerCount).isGreaterThan(29 * TICKS_PER_SECOND * CAPACITY_PER_TICK);
         assertThat(maxRefusalDelayNanos).isZero();
 
+        runTicks(TICKS_PER_SECOND, CAPACITY_PER_TICK / 2, CAPACITY_PER_TICK);
+        maxLatencyNanos = 0;
         runTicks(3 * TICKS_PER_SECOND, CAPACITY_PER_TICK / 2, CAPACITY_PER_TICK);
+        assertThat(maxLatencyNanos).isEqualTo(RequestWindow.TICK_NANOS);
         assertThat(window.isLimited()).isFalse();
     }
 

@@ -32,7 +32,7 @@ record HeavyRequests(KopraClient client, Findings findings) {
         return switch (kind) {
             case SCANS -> createCommit(Limits.MAX_MUTATIONS, 1);
             case BLOCKING_CALLS, BROADCASTS -> createRequest(kind);
-            case IMPORTS, BATCHES, ATTACHMENTS -> createCommit(1, 1);
+            case IMPORTS, BATCHES, ATTACHMENTS, SMALL_WRITES -> createCommit(1, 1);
         };
     }
 
@@ -42,6 +42,7 @@ record HeavyRequests(KopraClient client, Findings findings) {
             case BATCHES -> createCommit(BATCH_ROWS, ROW_BYTES);
             case ATTACHMENTS ->
                 createCommit(Limits.MAX_TRANSACTION_BYTES / Limits.MAX_VALUE_BYTES, Limits.MAX_VALUE_BYTES - ROW_BYTES);
+            case SMALL_WRITES -> createCommit(4, 256);
             case SCANS -> this::scanGroup;
             case BLOCKING_CALLS ->
                 groupId -> client.callProcedure(groupId, BlockingProcedure.NAME, ByteString.EMPTY, TIMEOUT)

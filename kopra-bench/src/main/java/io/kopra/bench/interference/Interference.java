@@ -21,13 +21,14 @@ public final class Interference implements AutoCloseable {
     private final InterferenceKind kind;
     private final HeavyRequests requests;
     private final List<String> groupIds;
-    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final ExecutorService threads;
     private final LongAdder completedCount = new LongAdder();
     private final LongAdder failedCount = new LongAdder();
     private long startNanos;
 
     public Interference(InterferenceKind kind, ClientConfig config, String groupPrefix, Findings findings) {
         this.kind = kind;
+        threads = kind == InterferenceKind.SMALL_WRITES ? Executors.newVirtualThreadPerTaskExecutor() : Executors.newCachedThreadPool();
         requests = new HeavyRequests(new KopraClient(config), findings);
         groupIds = IntStream.range(0, kind.groupCount)
                 .mapToObj(index -> groupPrefix + kind + "-" + index)

@@ -9,7 +9,8 @@ public enum InterferenceKind {
     ATTACHMENTS(2, 2),
     SCANS(128, 4),
     BLOCKING_CALLS(200, 200),
-    BROADCASTS(1, 1);
+    BROADCASTS(1, 1),
+    SMALL_WRITES(10_000, 10_000);
 
     /** The requests that are always in flight. */
     final int concurrency;

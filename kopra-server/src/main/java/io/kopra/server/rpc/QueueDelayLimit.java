@@ -29,7 +29,8 @@ final class QueueDelayLimit {
             return true;
         }
         // Sockets take turns, so a short wait of one client does not show that the backlog has ended.
-        if (!hasHadBacklog || nowNanos - lastLongWaitNanos > limitNanos) {
+        // In an overload, the clients' windows also keep the waits short for seconds at a time.
+        if (!hasHadBacklog || (nowNanos - lastLongWaitNanos) / (isBurst(limitNanos) ? 1 : MAX_BACKLOG_LIMITS) > limitNanos) {
             hasHadBacklog = true;
             backlogStartNanos = nowNanos;
         }
@@ -40,7 +41,10 @@ final class QueueDelayLimit {
     /** Like {@link #admitRequests}, with the limit at the last long wait. Records nothing. */
     boolean isWithinLimit(long waitNanos) {
         long limitNanos = maxWaitNanos.getAsLong();
-        boolean isBurst = (lastLongWaitNanos - backlogStartNanos) / MAX_BACKLOG_LIMITS < limitNanos;
-        return waitNanos < (isBurst ? limitNanos : limitNanos / OVERLOAD_LIMIT_DIVISOR);
+        return waitNanos < (isBurst(limitNanos) ? limitNanos : limitNanos / OVERLOAD_LIMIT_DIVISOR);
+    }
+
+    private boolean isBurst(long limitNanos) {
+        return (lastLongWaitNanos - backlogStartNanos) / MAX_BACKLOG_LIMITS < limitNanos;
     }
 }

@@ -20,7 +20,8 @@ class QueueDelayLimitTest {
             assertThat(admitRequests(249, nowMillis)).isTrue();
             assertThat(admitRequests(250, nowMillis)).isEqualTo(nowMillis < 3_000);
         }
-        assertThat(admitRequests(250, 7_000)).isTrue();
+        assertThat(admitRequests(250, 7_000)).isFalse();
+        assertThat(admitRequests(250, 10_500)).isTrue();
     }
 
     private boolean admitRequests(long waitMillis, long nowMillis) {

@@ -1,5 +1,6 @@
 package io.kopra.client;
 
+import java.util.function.IntSupplier;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -12,14 +13,18 @@ import java.util.function.Consumer;
  */
 final class NodeWindows {
     private final EventLoop eventLoop;
+    private final IntSupplier inFlightCount;
+    private final ClosedLoopDetector closedLoopDetector = new ClosedLoopDetector();
     private final RequestWindow readWindow;
     private final RequestWindow commitWindow;
     private final RequestWindow forwardedWindow;
     private final List<RequestWindow> windows;
     private boolean isTickScheduled;
 
-    NodeWindows(EventLoop eventLoop, Consumer<Operation> onResume, Consumer<Operation> onFinish) {
+    /** {@code inFlightCount} returns the unfinished requests of the whole client. */
+    NodeWindows(EventLoop eventLoop, IntSupplier inFlightCount, Consumer<Operation> onResume, Consumer<Operation> onFinish) {
         this.eventLoop = eventLoop;
+        this.inFlightCount = inFlightCount;
         readWindow = new RequestWindow(0, onResume, onFinish);
         commitWindow = new RequestWindow(0, onResume, onFinish);
         // First attempts bypass this window, so fewer retries would not be refused less. It allows one refusal for each answer.
@@ -72,6 +77,8 @@ final class NodeWindows {
 
     private void runTick() {
         isTickScheduled = false;
+        boolean isClosedLoop = closedLoopDetector.recordRequestCount(inFlightCount.getAsInt(), System.nanoTime());
+        windows.forEach(window -> window.updateYielding(isClosedLoop, System.nanoTime()));
         windows.forEach(window -> window.runTick(System.nanoTime()));
         readWindow.getBacklog().adoptOverload(commitWindow.getBacklog());
         commitWindow.getBacklog().adoptOverload(readWindow.getBacklog());

@@ -35,11 +35,21 @@ final class RequestWindow {
 
     private static final long MAX_ANSWER_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** Replaces the doubling in an overload, where that would fill the node's queue with twice what it admits. */
-    private static final double OVERLOAD_RECOVERY_INCREASE = 0.25;
+    /** Precedes the doubling if the node kept answering. The limit is then near its capacity, and twice that would be refused. */
+    private static final double EARLY_RECOVERY_INCREASE = 0.25;
 
     /** After this time without a refusal, each answer raises the limit by one, which doubles it per round trip. */
     private static final long RECOVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** In each tick in which the node asks for it, a batch job lowers its limit to this fraction, but not below {@link #MIN_YIELD_LIMIT}. */
+    private static final double YIELD_FRACTION = 0.85;
+
+    private static final int MIN_YIELD_LIMIT = 64;
+
+    /** For this long afterwards, the limit rises by only {@link #YIELD_INCREASE} for each answer. */
+    private static final long YIELD_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final double YIELD_INCREASE = 1.0 / 128;
 
     private static final Response HELD_RESPONSE =
             RetryState.createErrorResponse(ErrorCode.OVERLOADED, "The node cannot keep up with this client's requests");
@@ -56,6 +66,11 @@ final class RequestWindow {
 
     private long lastRefusalNanos;
     private long lastAnswerNanos;
+    private boolean wasNodeStalled;
+    private boolean isYieldRequested;
+    private boolean isYielding;
+    private long lastYieldNanos;
+    private double limitBeforeYielding;
 
     /** Replaced whenever the window becomes limited. */
     private Backlog backlog = new Backlog(0);
@@ -63,6 +78,7 @@ final class RequestWindow {
     /** A refused request keeps its slot until the next tick, which bounds the rate of immediate refusals. */
     private int tickRefusalCount;
 
+    private double tickStartLimit;
     private double tickMinLimit;
     private long tickNanos;
 
@@ -116,15 +132,43 @@ final class RequestWindow {
         resumeOperations();
     }
 
+    /** Notes that this client's requests delay those of other certificates. */
+    void recordYieldRequest() {
+        isYieldRequested = true;
+    }
+
+    /** Called before each tick. Only a closed loop that has overloaded the node yields, and only while its requests are far from their timeout. */
+    void updateYielding(boolean isClosedLoop, long nowNanos) {
+        Operation oldest = waitingOperations.peekFirst();
+        boolean canYield = isClosedLoop && isLimited() && !backlog.isOverloaded();
+        if (!canYield || nowNanos - lastYieldNanos > YIELD_NANOS) {
+            limit = isYielding && !canYield ? Math.max(limit, limitBeforeYielding) : limit;
+            isYielding = false;
+        }
+        if (isYielding && oldest != null && oldest.deadline.getRemainingNanos(nowNanos) < oldest.deadline.timeoutNanos() / 2) {
+            limit /= YIELD_FRACTION;
+        } else if (canYield && isYieldRequested) {
+            limitBeforeYielding = isYielding ? limitBeforeYielding : limit;
+            isYielding = true;
+            lastYieldNanos = nowNanos;
+            limit = Math.max(MIN_YIELD_LIMIT, YIELD_FRACTION * Math.min(limit, maxOutstandingCount));
+        }
+        isYieldRequested = false;
+    }
+
     private double computeIncrease(long nowNanos) {
+        if (isYielding) {
+            return YIELD_INCREASE;
+        }
         if (nowNanos - lastRefusalNanos > RECOVERY_NANOS) {
-            return backlog.isOverloaded() ? OVERLOAD_RECOVERY_INCREASE : 1;
+            return wasNodeStalled || nowNanos - lastRefusalNanos > 4 * RECOVERY_NANOS ? 1 : EARLY_RECOVERY_INCREASE;
         }
         return INCREASE_PER_ARRIVAL * Math.max(1, Math.min(backlog.computeDemandRatio(), MAX_DEMAND_RATIO));
     }
 
     void runTick(long nowNanos) {
         tickNanos = nowNanos;
+        tickStartLimit = limit;
         maxOutstandingCount = outstandingCount;
         for (int remainingCount = waitingOperations.size(); remainingCount > 0; remainingCount--) {
             Operation operation = waitingOperations.removeFirst();
@@ -158,11 +202,13 @@ final class RequestWindow {
     private void lowerLimit(long nowNanos) {
         if (!isLimited()) {
             backlog = new Backlog(nowNanos);
+            tickStartLimit = limit;
             maxOutstandingCount = outstandingCount;
         }
         if (tickRefusalCount++ == 0) {
-            double minFraction = nowNanos - lastAnswerNanos < MAX_ANSWER_GAP_NANOS ? MIN_FRACTION_PER_TICK : MIN_UNANSWERED_FRACTION_PER_TICK;
-            tickMinLimit = Math.max(MIN_LIMIT, minFraction * Math.min(limit, maxOutstandingCount));
+            wasNodeStalled = nowNanos - lastAnswerNanos >= MAX_ANSWER_GAP_NANOS;
+            double minFraction = wasNodeStalled ? MIN_UNANSWERED_FRACTION_PER_TICK : MIN_FRACTION_PER_TICK;
+            tickMinLimit = Math.max(MIN_LIMIT, minFraction * Math.min(Math.min(limit, tickStartLimit), maxOutstandingCount));
         }
         limit = Math.max(tickMinLimit, Math.min(limit, 2.0 * maxOutstandingCount) - 1);
         lastRefusalNanos = nowNanos;

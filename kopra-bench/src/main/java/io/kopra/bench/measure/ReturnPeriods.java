@@ -19,6 +19,8 @@ public final class ReturnPeriods {
     private static final class Period {
         long transactionCount;
         long withinBudgetCount;
+        long writeCount;
+        long writeWithinBudgetCount;
     }
 
     private final int site;
@@ -50,6 +52,10 @@ public final class ReturnPeriods {
             }
             periods.get(index).transactionCount++;
             periods.get(index).withinBudgetCount += isWithinBudget ? 1 : 0;
+            if (arrival.budgetClass() == BudgetClass.WRITE) {
+                periods.get(index).writeCount++;
+                periods.get(index).writeWithinBudgetCount += isWithinBudget ? 1 : 0;
+            }
         }
     }
 
@@ -64,6 +70,12 @@ public final class ReturnPeriods {
         int servingSite = outageTopology.getSuccessor(arrival.clientSite());
         return roundTrips.getMicros(arrival.clientSite(), servingSite)
                 + outageTopology.computeBudgetMicros(arrival.budgetClass(), servingSite, arrival.homeSite());
+    }
+
+    List<Double> listWriteWithinBudgetFractions() {
+        synchronized (periods) {
+            return periods.stream().map(period -> (double) period.writeWithinBudgetCount / Math.max(1, period.writeCount)).toList();
+        }
     }
 
     List<Double> listWithinBudgetFractions() {

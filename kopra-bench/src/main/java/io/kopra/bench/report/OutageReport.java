@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param isolatedSite the transactions that clients sent to the site during the cut; no other figure includes them
  * @param returnPeriods the fraction within budget in each 10 s after the heal, with the budgets of the outage in the shards
  *     that are still on standby
+ * @param writeReturnPeriods the same for the uncontended writes
  */
 public record OutageReport(
         String site,
@@ -35,4 +36,4 @@ public record OutageReport(
         @Nullable Double catchUpSeconds,
         LatencySummary duringCatchUp,
         LatencySummary isolatedSite,
-        List<Double> returnPeriods) {}
+        List<Double> returnPeriods, List<Double> writeReturnPeriods) {}

@@ -127,17 +127,14 @@ public final class ResultMerger {
                 first.catchUpSeconds(),
                 mergeSummaries(parts, OutageReport::duringCatchUp),
                 mergeSummaries(parts, OutageReport::isolatedSite),
-                IntStream.range(
-                                0,
-                                parts.stream()
-                                        .mapToInt(part -> part.returnPeriods().size())
-                                        .min()
-                                        .orElseThrow())
-                        .mapToObj(index -> parts.stream()
-                                .mapToDouble(part -> part.returnPeriods().get(index))
-                                .average()
-                                .orElseThrow())
-                        .toList());
+                averagePeriods(mapItems(parts, OutageReport::returnPeriods)),
+                averagePeriods(mapItems(parts, OutageReport::writeReturnPeriods)));
+    }
+
+    private static List<Double> averagePeriods(List<List<Double>> parts) {
+        return IntStream.range(0, parts.stream().mapToInt(List::size).min().orElseThrow())
+                .mapToObj(index -> parts.stream().mapToDouble(part -> part.get(index)).average().orElseThrow())
+                .toList();
     }
 
     private static <T> LatencySummary mergeSummaries(List<T> parts, Function<T, LatencySummary> getSummary) {

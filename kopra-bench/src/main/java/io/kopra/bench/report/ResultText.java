@@ -174,6 +174,8 @@ public final class ResultText {
                     100 * outage.duringCatchUp().computeWithinBudgetFraction());
             appendText("Each 10 s after the heal, with the budgets of the outage in standby shards:");
             outage.returnPeriods().forEach(fraction -> appendText(" %.1f%%", 100 * fraction));
+            appendText("%nThe same for writes:");
+            outage.writeReturnPeriods().forEach(fraction -> appendText(" %.1f%%", 100 * fraction));
             appendText("%n");
             if (outage.node() == null) {
                 appendText(

@@ -28,7 +28,7 @@ import java.util.function.Consumer;
  */
 public final class BackgroundRepair {
     /** Bounds the pause of one step. After a stream most changes need no repair, so the pacer hardly limits them. */
-    private static final int MAX_CHANGES_PER_STEP = 320;
+    private static final int MAX_CHANGES_PER_STEP = 640;
 
     private static final class Repair {
         final WorkKind kind;

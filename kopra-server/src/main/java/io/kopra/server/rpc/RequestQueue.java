@@ -46,6 +46,7 @@ public final class RequestQueue {
     private final CallHandler callHandler;
     private final RequestMetrics metrics;
     private final AdmissionQueue admission;
+    private final DominantCertificate dominantCertificate = new DominantCertificate();
 
     private final AtomicLong droppedResponseCount = new AtomicLong();
 
@@ -80,6 +81,10 @@ public final class RequestQueue {
     /** Returns a collector for the requests of one message, which was read from its socket at {@code arrivalNanos}. */
     Submission createSubmission(ResponseSink sink, long arrivalNanos) {
         return new Submission(sink, arrivalNanos);
+    }
+
+    boolean delaysOtherCertificates(ClientConnection connection) {
+        return dominantCertificate.isDominant(connection.getCredential().getCertificateId());
     }
 
     /** See {@link AdmissionQueue#isBacklogged}. */
@@ -211,6 +216,7 @@ public final class RequestQueue {
             long queuedNanos = isOnLoop ? arrivalNanos : System.nanoTime();
             admission.submitBatch(flow, eventCost, eventBytes, isLive, queuedNanos, (waitNanos, isAdmitted) -> {
                 callHandler.recordRequestDelay(waitNanos);
+                dominantCertificate.recordBatch(flow.certificateId(), eventCost, reactor.isKeepingUp(), queuedNanos + waitNanos);
                 if (isAdmitted) {
                     callHandler.prefetchCalls(eventCalls);
                     eventCalls.forEach(this::runCall);

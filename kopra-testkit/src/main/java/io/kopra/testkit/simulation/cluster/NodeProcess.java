@@ -76,8 +76,7 @@ final class NodeProcess implements Workers {
                     random.splitRandom(),
                     new SimulatedStorage(cluster, machine, this),
                     hardware.watermark,
-                    new MachineNetwork(),
-                    this,
+                    new MachineNetwork(), this, (_, _, onAdmitted, onRefused) -> admitForwardedCall(onAdmitted, onRefused),
                     reason -> {
                         machine.getData().handleDataLoss(reason);
                         throw new Killed();
@@ -196,6 +195,18 @@ final class NodeProcess implements Workers {
         }
     }
 
+    private void admitForwardedCall(Runnable onAdmitted, Runnable onRefused) {
+        long delayNanos = hardware.slowLoop.drawDelayNanos(random);
+        if (delayNanos == 0) {
+            onAdmitted.run();
+            return;
+        }
+        scheduleTask(delayNanos, () -> {
+            events.add(random.nextBoolean() ? onAdmitted : onRefused);
+            scheduleIteration();
+        });
+    }
+
     private long drawWorkerDelayNanos() {
         return random.drawLogUniform(
                         MIN_WAKE_NANOS, cluster.getSettings().latency().maxWorkerNanos())
@@ -206,6 +217,11 @@ final class NodeProcess implements Workers {
         @Override
         public void sendFrame(String address, Lane lane, Frame frame) {
             cluster.sendFrame(machine, address, lane, frame);
+        }
+
+        @Override
+        public long pollInboundLagNanos() {
+            return hardware.slowLoop.getMaxDelayNanos();
         }
 
         @Override

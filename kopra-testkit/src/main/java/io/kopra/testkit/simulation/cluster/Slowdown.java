@@ -10,6 +10,10 @@ public final class Slowdown {
         return () -> maxDelayNanos -= delayNanos;
     }
 
+    long getMaxDelayNanos() {
+        return maxDelayNanos;
+    }
+
     long drawDelayNanos(SeededRandom random) {
         return maxDelayNanos == 0 ? 0 : random.nextLong(maxDelayNanos);
     }

@@ -1,7 +1,7 @@
 package io.kopra.bench;
 
-import java.nio.file.Path;
 import io.kopra.bench.interference.InterferenceKind;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;

@@ -64,7 +64,13 @@ public final class BenchRunner {
             String groupPrefix = chooseGroupPrefix();
             try (Sites sites = new Sites(config, siteNames, options.getTimeout(), options.connectionCount);
                     Interference interference = options.interference != null && options.generatorIndex == 0
-                            ? new Interference(options.interference, options.interferenceConfigFile == null ? config : ClientConfig.loadFile(options.interferenceConfigFile), groupPrefix, findings)
+                            ? new Interference(
+                                    options.interference,
+                                    options.interferenceConfigFile == null
+                                            ? config
+                                            : ClientConfig.loadFile(options.interferenceConfigFile),
+                                    groupPrefix,
+                                    findings)
                             : null;
                     OutageDriver outage = kind == WorkloadKind.OUTAGE
                             ? new OutageDriver(options, outageControl, shardMap, recorder, findings)

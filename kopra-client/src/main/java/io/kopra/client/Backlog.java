@@ -89,7 +89,8 @@ final class Backlog {
         if (isGrowing
                 && nowNanos - lastRefusalNanos <= elapsedNanos
                 && ageNanos >= MIN_OVERLOAD_AGE_NANOS
-                && estimateDrainNanos(size + outstandingCount) >= (ageNanos >= MAX_BURST_AGE_NANOS ? SHORT_DRAIN_NANOS : LONG_DRAIN_NANOS)) {
+                && estimateDrainNanos(size + outstandingCount)
+                        >= (ageNanos >= MAX_BURST_AGE_NANOS ? SHORT_DRAIN_NANOS : LONG_DRAIN_NANOS)) {
             isOverloaded = true;
             overloadEndNanos = nowNanos + RECOVERY_NANOS;
         }

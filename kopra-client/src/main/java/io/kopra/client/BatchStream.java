@@ -234,7 +234,8 @@ final class BatchStream extends FramedStream {
     private void handleBatch(ResponseBatch batch) {
         listener.handleBatch(this, batch);
         for (Response response : batch.getResponsesList()) {
-            Operation operation = batch.getDelaysOtherCertificates() ? sentOperations.get(response.getRequestId()) : null;
+            Operation operation =
+                    batch.getDelaysOtherCertificates() ? sentOperations.get(response.getRequestId()) : null;
             if (operation != null && operation.window != null) {
                 operation.window.recordYieldRequest();
             }

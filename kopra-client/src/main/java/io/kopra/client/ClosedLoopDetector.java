@@ -26,7 +26,8 @@ final class ClosedLoopDetector {
         boolean hasRisen = requestCount > MAX_RISE * referenceCount;
         if (hasRisen || requestCount < MAX_FALL * referenceCount) {
             referenceCount = requestCount;
-            closedLoopStartNanos = Math.max(closedLoopStartNanos, nowNanos + (isClosedLoop && hasRisen ? OPEN_LOOP_NANOS : MIN_CONSTANT_NANOS));
+            closedLoopStartNanos = Math.max(
+                    closedLoopStartNanos, nowNanos + (isClosedLoop && hasRisen ? OPEN_LOOP_NANOS : MIN_CONSTANT_NANOS));
         }
         isClosedLoop = referenceCount > 0 && nowNanos >= closedLoopStartNanos;
         return isClosedLoop;

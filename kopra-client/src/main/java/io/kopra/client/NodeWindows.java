@@ -1,10 +1,10 @@
 package io.kopra.client;
 
-import java.util.function.IntSupplier;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /**
  * The {@link RequestWindow}s of one node. Reads and commits have separate ones, because a leader that refuses commits
@@ -22,12 +22,17 @@ final class NodeWindows {
     private boolean isTickScheduled;
 
     /** {@code inFlightCount} returns the unfinished requests of the whole client. */
-    NodeWindows(EventLoop eventLoop, IntSupplier inFlightCount, Consumer<Operation> onResume, Consumer<Operation> onFinish) {
+    NodeWindows(
+            EventLoop eventLoop,
+            IntSupplier inFlightCount,
+            Consumer<Operation> onResume,
+            Consumer<Operation> onFinish) {
         this.eventLoop = eventLoop;
         this.inFlightCount = inFlightCount;
         readWindow = new RequestWindow(0, onResume, onFinish);
         commitWindow = new RequestWindow(0, onResume, onFinish);
-        // First attempts bypass this window, so fewer retries would not be refused less. It allows one refusal for each answer.
+        // First attempts bypass this window, so fewer retries would not be refused less. It allows one refusal for each
+        // answer.
         forwardedWindow = new RequestWindow(1, onResume, onFinish);
         windows = List.of(readWindow, commitWindow, forwardedWindow);
     }

@@ -145,7 +145,9 @@ final class RequestWindow {
             limit = isYielding && !canYield ? Math.max(limit, limitBeforeYielding) : limit;
             isYielding = false;
         }
-        if (isYielding && oldest != null && oldest.deadline.getRemainingNanos(nowNanos) < oldest.deadline.timeoutNanos() / 2) {
+        if (isYielding
+                && oldest != null
+                && oldest.deadline.getRemainingNanos(nowNanos) < oldest.deadline.timeoutNanos() / 2) {
             limit /= YIELD_FRACTION;
         } else if (canYield && isYieldRequested) {
             limitBeforeYielding = isYielding ? limitBeforeYielding : limit;
@@ -208,7 +210,8 @@ final class RequestWindow {
         if (tickRefusalCount++ == 0) {
             wasNodeStalled = nowNanos - lastAnswerNanos >= MAX_ANSWER_GAP_NANOS;
             double minFraction = wasNodeStalled ? MIN_UNANSWERED_FRACTION_PER_TICK : MIN_FRACTION_PER_TICK;
-            tickMinLimit = Math.max(MIN_LIMIT, minFraction * Math.min(Math.min(limit, tickStartLimit), maxOutstandingCount));
+            tickMinLimit =
+                    Math.max(MIN_LIMIT, minFraction * Math.min(Math.min(limit, tickStartLimit), maxOutstandingCount));
         }
         limit = Math.max(tickMinLimit, Math.min(limit, 2.0 * maxOutstandingCount) - 1);
         lastRefusalNanos = nowNanos;

@@ -1,10 +1,11 @@
 package io.kopra.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class ClosedLoopDetectorTest {
     private final ClosedLoopDetector detector = new ClosedLoopDetector();

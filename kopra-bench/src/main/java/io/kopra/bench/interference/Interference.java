@@ -28,7 +28,9 @@ public final class Interference implements AutoCloseable {
 
     public Interference(InterferenceKind kind, ClientConfig config, String groupPrefix, Findings findings) {
         this.kind = kind;
-        threads = kind == InterferenceKind.SMALL_WRITES ? Executors.newVirtualThreadPerTaskExecutor() : Executors.newCachedThreadPool();
+        threads = kind == InterferenceKind.SMALL_WRITES
+                ? Executors.newVirtualThreadPerTaskExecutor()
+                : Executors.newCachedThreadPool();
         requests = new HeavyRequests(new KopraClient(config), findings);
         groupIds = IntStream.range(0, kind.groupCount)
                 .mapToObj(index -> groupPrefix + kind + "-" + index)

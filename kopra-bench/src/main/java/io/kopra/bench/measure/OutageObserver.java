@@ -158,7 +158,8 @@ public final class OutageObserver implements Recorder.Filter {
                     computeSeconds(healNanos, caughtUpNanos),
                     recorder.createSummary(catchUpTraffic),
                     recorder.createSummary(isolatedTraffic),
-                    periods == null ? List.of() : periods.listWithinBudgetFractions(), periods == null ? List.of() : periods.listWriteWithinBudgetFractions());
+                    periods == null ? List.of() : periods.listWithinBudgetFractions(),
+                    periods == null ? List.of() : periods.listWriteWithinBudgetFractions());
         }
     }
 

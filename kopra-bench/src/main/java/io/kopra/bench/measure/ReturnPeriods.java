@@ -74,7 +74,9 @@ public final class ReturnPeriods {
 
     List<Double> listWriteWithinBudgetFractions() {
         synchronized (periods) {
-            return periods.stream().map(period -> (double) period.writeWithinBudgetCount / Math.max(1, period.writeCount)).toList();
+            return periods.stream()
+                    .map(period -> (double) period.writeWithinBudgetCount / Math.max(1, period.writeCount))
+                    .toList();
         }
     }
 

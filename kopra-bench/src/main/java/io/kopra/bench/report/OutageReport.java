@@ -36,4 +36,5 @@ public record OutageReport(
         @Nullable Double catchUpSeconds,
         LatencySummary duringCatchUp,
         LatencySummary isolatedSite,
-        List<Double> returnPeriods, List<Double> writeReturnPeriods) {}
+        List<Double> returnPeriods,
+        List<Double> writeReturnPeriods) {}

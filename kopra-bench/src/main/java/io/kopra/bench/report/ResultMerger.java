@@ -133,7 +133,10 @@ public final class ResultMerger {
 
     private static List<Double> averagePeriods(List<List<Double>> parts) {
         return IntStream.range(0, parts.stream().mapToInt(List::size).min().orElseThrow())
-                .mapToObj(index -> parts.stream().mapToDouble(part -> part.get(index)).average().orElseThrow())
+                .mapToObj(index -> parts.stream()
+                        .mapToDouble(part -> part.get(index))
+                        .average()
+                        .orElseThrow())
                 .toList();
     }
 

@@ -46,7 +46,9 @@ class PeriodSummaryTest {
                 0,
                 null,
                 createSummary(0, 0),
-                createSummary(0, 0), List.of(), List.of());
+                createSummary(0, 0),
+                List.of(),
+                List.of());
     }
 
     private static TimelineSecond createSecond(int second, int failedCount) {

@@ -33,8 +33,8 @@ public final class AdmissionQueue implements Admission {
 
     private static final int BYTES_PER_COST = 1024;
 
-    /** A batch is split at this cost, so that it delays other flows and control traffic little. */
-    static final int MAX_BATCH_COST = 128;
+    /** A batch of this cost always takes its turn, so that a long series of them cannot delay other flows. */
+    private static final int MAX_IMMEDIATE_COST = 512;
 
     /** While both wait, deliveries get a third of what one certificate gets. */
     private static final int DELIVERY_COST_FACTOR = 3;
@@ -113,7 +113,7 @@ public final class AdmissionQueue implements Admission {
 
     /** Queues {@code batch}, which has waited since {@code arrivalNanos}. Without a backlog, the loop runs its own small ones at once. */
     void submitBatch(Flow flow, int cost, long byteCount, boolean isLive, long arrivalNanos, Batch batch) {
-        boolean canRunAtOnce = cost < MAX_BATCH_COST && reactor.isCurrentThread() && reactor.isKeepingUp();
+        boolean canRunAtOnce = cost < MAX_IMMEDIATE_COST && reactor.isCurrentThread() && reactor.isKeepingUp();
         if (canRunAtOnce && isEmpty()) {
             long waitNanos = System.nanoTime() - arrivalNanos;
             reactor.dispatchEvent(Priority.CLIENT, () -> finishWait(batch, arrivalNanos, waitNanos));

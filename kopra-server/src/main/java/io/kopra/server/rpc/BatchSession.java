@@ -155,7 +155,9 @@ final class BatchSession implements ResponseSink.Receiver {
         int index = 0;
         int totalCount = responses.size() + encodedResponses.size();
         do {
-            ResponseBatch.Builder batch = ResponseBatch.newBuilder().setDelaysOtherCertificates(requests.delaysOtherCertificates(connection)).setShardMapVersion(
+            ResponseBatch.Builder batch = ResponseBatch.newBuilder()
+                    .setDelaysOtherCertificates(requests.delaysOtherCertificates(connection))
+                    .setShardMapVersion(
                             isRunning.getAsBoolean() ? shardMap.get().getVersion() : 0);
             if (!redirect.get().equals(sentRedirect)) {
                 sentRedirect = redirect.get();

@@ -30,7 +30,8 @@ final class QueueDelayLimit {
         }
         // Sockets take turns, so a short wait of one client does not show that the backlog has ended.
         // In an overload, the clients' windows also keep the waits short for seconds at a time.
-        if (!hasHadBacklog || (nowNanos - lastLongWaitNanos) / (isBurst(limitNanos) ? 1 : MAX_BACKLOG_LIMITS) > limitNanos) {
+        if (!hasHadBacklog
+                || (nowNanos - lastLongWaitNanos) / (isBurst(limitNanos) ? 1 : MAX_BACKLOG_LIMITS) > limitNanos) {
             hasHadBacklog = true;
             backlogStartNanos = nowNanos;
         }

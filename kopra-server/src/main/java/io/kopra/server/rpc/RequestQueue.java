@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes client requests, passes them through the {@link AdmissionQueue}, and executes or refuses them. */
 public final class RequestQueue {
+    /** A larger batch is several events, so that it cannot delay control traffic. */
+    private static final int MAX_CALLS_PER_EVENT = 128;
+
     private static final RequestError QUEUE_FULL = KopraException.createNodeOverloadError(
             "The node's request queue is at its limit of " + AdmissionQueue.MAX_QUEUED_BYTES + " bytes");
 
@@ -216,7 +219,8 @@ public final class RequestQueue {
             long queuedNanos = isOnLoop ? arrivalNanos : System.nanoTime();
             admission.submitBatch(flow, eventCost, eventBytes, isLive, queuedNanos, (waitNanos, isAdmitted) -> {
                 callHandler.recordRequestDelay(waitNanos);
-                dominantCertificate.recordBatch(flow.certificateId(), eventCost, reactor.isKeepingUp(), queuedNanos + waitNanos);
+                dominantCertificate.recordBatch(
+                        flow.certificateId(), eventCost, reactor.isKeepingUp(), queuedNanos + waitNanos);
                 if (isAdmitted) {
                     callHandler.prefetchCalls(eventCalls);
                     eventCalls.forEach(this::runCall);
@@ -264,7 +268,7 @@ public final class RequestQueue {
         private void countRequest(long heapBytes, int requestCost) {
             cost += requestCost;
             callBytes += heapBytes;
-            if (cost >= AdmissionQueue.MAX_BATCH_COST) {
+            if (calls.size() + reads.size() == MAX_CALLS_PER_EVENT) {
                 flush();
             }
         }

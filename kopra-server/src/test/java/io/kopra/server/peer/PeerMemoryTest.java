@@ -22,7 +22,8 @@ class PeerMemoryTest {
         // The reactor never runs, so no link connects.
         Reactor reactor = new Reactor(Duration.ZERO, Throwable::printStackTrace);
         try (IoThreads ioThreads = new IoThreads(1)) {
-            PeerNetwork network = new PeerNetwork(reactor, ioThreads, null, null, new TrafficCounters());
+            PeerNetwork network = new PeerNetwork(
+                    reactor, ioThreads, null, new FrameReceiver(_ -> {}, () -> ""), new TrafficCounters());
             long queuedBytes = 0;
             for (int port = 1; port <= 64; port++) {
                 String address = "127.0.0.1:" + port;

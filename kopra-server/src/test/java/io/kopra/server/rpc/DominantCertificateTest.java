@@ -1,8 +1,9 @@
 package io.kopra.server.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 
 class DominantCertificateTest {
     private final DominantCertificate dominant = new DominantCertificate();

@@ -1,12 +1,13 @@
 package io.kopra.testkit.simulation;
 
-import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Schedules in which a voter's event loop falls behind its peers' frames. */
 class SaturatedVoterScenarioTest {
@@ -28,7 +29,9 @@ class SaturatedVoterScenarioTest {
         restoreLoop.run();
         script.runUntil(() -> countStandbyShards() == 0);
         script.auditCluster();
-        assertThat(script.getCounter(C, "streamed_groups")).as("groups whose entries the leader withheld").isEqualTo(groupIds.size());
+        assertThat(script.getCounter(C, "streamed_groups"))
+                .as("groups whose entries the leader withheld")
+                .isEqualTo(groupIds.size());
     }
 
     @Test

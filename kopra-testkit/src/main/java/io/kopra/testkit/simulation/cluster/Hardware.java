@@ -31,7 +31,6 @@ public final class Hardware {
     /** A saturated event loop, which delays or refuses forwarded calls and reports a lag of its live lanes. */
     public final Slowdown slowLoop = new Slowdown();
 
-
     Hardware(Scheduler scheduler, SeededRandom random, Runnable beforeDiskOperation) {
         clock = new SimulatedClock(scheduler);
         store = new SimulatedStore(random, beforeDiskOperation);

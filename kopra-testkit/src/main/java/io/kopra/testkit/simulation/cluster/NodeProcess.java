@@ -76,7 +76,9 @@ final class NodeProcess implements Workers {
                     random.splitRandom(),
                     new SimulatedStorage(cluster, machine, this),
                     hardware.watermark,
-                    new MachineNetwork(), this, (_, _, onAdmitted, onRefused) -> admitForwardedCall(onAdmitted, onRefused),
+                    new MachineNetwork(),
+                    this,
+                    (_, _, onAdmitted, onRefused) -> admitForwardedCall(onAdmitted, onRefused),
                     reason -> {
                         machine.getData().handleDataLoss(reason);
                         throw new Killed();

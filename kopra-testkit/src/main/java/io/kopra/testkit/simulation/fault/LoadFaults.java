@@ -20,7 +20,8 @@ final class LoadFaults {
         Fault overload = fault.createPart();
         delayRequests(overload, overload.drawVictims());
         if (fault.random.nextBoolean()) {
-            overload.damageVictims(machine -> machine.getHardware().slowLoop.addDelay(fault.drawDurationNanos(0.05, 1)));
+            overload.damageVictims(
+                    machine -> machine.getHardware().slowLoop.addDelay(fault.drawDurationNanos(0.05, 1)));
         }
         fault.scheduleAfter(fault.drawDurationNanos(1, 6), () -> {
             overload.endFault();

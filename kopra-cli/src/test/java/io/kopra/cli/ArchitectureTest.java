@@ -79,6 +79,7 @@ class ArchitectureTest {
                 "replica",
                 "coordinator",
                 "paxos",
+                "transfer",
                 "catchup",
                 "routing",
                 "execution",

@@ -6,6 +6,8 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.client.AdminClient;
 import io.kopra.client.AdminClient.NodeResult;
+import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.model.ShardRecords;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,9 @@ import java.util.stream.Collectors;
  *
  * @param faultTolerance how many more voters the weakest shard can lose and keep a majority that is connected
  * @param unavailableShardCount shards without a majority of live, voting members
+ * @param shardsMissingVotes shards in which some site has no live, voting member
+ * @param shardsMissingRows shards with a rebuilt voter that has not fetched all its rows, or with none since a disk was lost
+ * @param pendingMoveCount the voters of shards that are not yet on their intended nodes
  * @param laggingGroupCount summed over the live nodes
  * @param isFullyReplicated every voter is live and voting, and knows of no change that it lacks
  * @param isRestoring a restore of the cluster is unfinished, so no message is delivered
@@ -34,6 +39,9 @@ public record ClusterStatus(
         int liveNodeCount,
         int faultTolerance,
         int unavailableShardCount,
+        int shardsMissingVotes,
+        int shardsMissingRows,
+        long pendingMoveCount,
         long laggingGroupCount,
         boolean isFullyReplicated,
         boolean isRestoring,
@@ -64,7 +72,8 @@ public record ClusterStatus(
         Map<Integer, NodeSummary> nodesById =
                 nodes.stream().collect(Collectors.toMap(NodeSummary::memberId, node -> node));
         int majority = shardMap.getSitesCount() / 2 + 1;
-        int minVoterCount = shardMap.getSitesCount();
+        int shardsMissingVotes = 0;
+        int shardsMissingRows = 0;
         int unavailableShardCount = 0;
         boolean isFullyReplicated = true;
         for (Shard shard : shardMap.getShardsList()) {
@@ -77,7 +86,8 @@ public record ClusterStatus(
                     isFullyReplicated &= node.isReplicated();
                 }
             }
-            minVoterCount = Math.min(minVoterCount, voterCount);
+            shardsMissingVotes += voterCount < shardMap.getSitesCount() ? 1 : 0;
+            shardsMissingRows += ShardRecords.countIntactSources(shard, _ -> true) < shardMap.getSitesCount() ? 1 : 0;
             unavailableShardCount += voterCount < majority ? 1 : 0;
         }
         return new ClusterStatus(
@@ -87,8 +97,11 @@ public record ClusterStatus(
                 countLiveNodes(nodes),
                 FaultTolerance.computeTolerance(shardMap, nodes, NodeSummary::isVoting),
                 unavailableShardCount,
+                shardsMissingVotes,
+                shardsMissingRows,
+                ShardMaps.countPendingMoves(shardMap),
                 nodes.stream().mapToLong(NodeSummary::laggingGroupCount).sum(),
-                isFullyReplicated && minVoterCount == shardMap.getSitesCount(),
+                isFullyReplicated && shardsMissingVotes == 0 && shardsMissingRows == 0,
                 shardMap.getBackup().getIsRestoring(),
                 nodes.stream().mapToLong(NodeSummary::outboxGroupCount).sum(),
                 nodes.stream().mapToLong(NodeSummary::oldestMessageAgeMs).max().orElse(0),

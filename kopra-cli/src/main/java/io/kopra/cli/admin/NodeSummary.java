@@ -88,6 +88,12 @@ public record NodeSummary(
                     "given up by force-start; is rebuilt once each of its shards has a running majority without it");
         }
         boolean isReplicated = problems.isEmpty();
+        if (status.getLearningShardCount() > 0) {
+            problems.add("copying %d shards ahead of their move".formatted(status.getLearningShardCount()));
+        }
+        if (status.getBackfillGroupCount() > 0) {
+            problems.add("fetching the rows of %d groups".formatted(status.getBackfillGroupCount()));
+        }
         addFindings(problems, status);
         return new NodeSummary(
                 member.getNodeName(),
@@ -161,7 +167,8 @@ public record NodeSummary(
             problems.add("slow or warming up: sheds %d shards".formatted(status.getShedShardCount()));
         }
         if (status.getJoiningShardCount() > 0) {
-            problems.add("copying %d shards".formatted(status.getJoiningShardCount()));
+            problems.add(
+                    "copying the logs of %d shards, in which it has no vote".formatted(status.getJoiningShardCount()));
         }
         if (status.getStandbyShardCount() > 0) {
             problems.add(

@@ -18,6 +18,7 @@ import io.kopra.cli.framework.Terminal;
 import io.kopra.cli.framework.Text;
 import io.kopra.client.AdminClient;
 import io.kopra.client.KopraClient;
+import io.kopra.core.model.ShardRecords;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,7 +127,7 @@ final class EraseCommand implements KopraCommand {
             throws Exception {
         ShardMap shardMap = mapFetcher.call();
         long movingCount = shardMap.getShardsList().stream()
-                .filter(shard -> shard.getJoinsCount() > 0)
+                .filter(ShardRecords::isInTransfer)
                 .count();
         if (movingCount > 0) {
             return new Preparation(

@@ -67,6 +67,10 @@ public final class StatusCommand implements KopraCommand {
                         : "%d more of %d sites"
                                 .formatted(
                                         status.faultTolerance(), status.sites().size())));
+        if (status.shardsMissingVotes() + status.shardsMissingRows() + status.pendingMoveCount() > 0) {
+            lines.add("Shards:           %d lack a vote, %d lack a copy of their rows, %d moves to go"
+                    .formatted(status.shardsMissingVotes(), status.shardsMissingRows(), status.pendingMoveCount()));
+        }
         lines.add("Lagging groups:   " + status.laggingGroupCount() + formatCatchUp(catchUp));
         lines.add("Queued messages:  "
                 + (status.outboxGroupCount() == 0

@@ -110,6 +110,20 @@ class ClusterStatusTest {
     }
 
     @Test
+    void distinguishesMissingVotesFromMissingRows() {
+        ShardMap.Builder shardMap = SHARD_MAP.toBuilder();
+        shardMap.getShardsBuilder(0).addBackfillsBuilder().setSite(2);
+        ClusterStatus backfilling = summarizeCluster(shardMap.build(), Set.of(), _ -> {});
+        ClusterStatus outage = summarizeCluster(SHARD_MAP, Set.of("a1"), _ -> {});
+
+        assertThat(List.of(backfilling.shardsMissingVotes(), backfilling.shardsMissingRows()))
+                .containsExactly(0, 1);
+        assertThat(List.of(outage.shardsMissingVotes(), outage.shardsMissingRows()))
+                .containsExactly(2, 0);
+        assertThat(backfilling.isFullyReplicated()).isFalse();
+    }
+
+    @Test
     void countsNoVoteOfARunningNodeThatWaitsForAGeneration() {
         ClusterStatus status =
                 summarizeCluster(SHARD_MAP, Set.of("b2"), node -> node.setWaitingReason("a new shard generation"));

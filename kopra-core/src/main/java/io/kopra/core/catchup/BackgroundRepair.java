@@ -15,7 +15,9 @@ import io.kopra.core.replica.WorkKind;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.transfer.RowFetcher;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -53,7 +55,7 @@ public final class BackgroundRepair {
     private final ReplicaCache replicas;
     private final ReplicaLog replicaLog;
     private final Repairer repairer;
-    private final SnapshotReceiver snapshots;
+    private final RowFetcher rowFetcher;
     private final BacklogReader backlog;
     private final Map<WorkKind, Consumer<Replica>> handlers;
     private final RepairPacer pacer;
@@ -87,7 +89,7 @@ public final class BackgroundRepair {
             RepairPacer pacer,
             LiveLatency liveLatency,
             LogStream stream,
-            SnapshotReceiver snapshots,
+            RowFetcher rowFetcher,
             BacklogReader backlog,
             Map<WorkKind, Consumer<Replica>> handlers) {
         this.runtime = runtime;
@@ -98,13 +100,13 @@ public final class BackgroundRepair {
         this.replicas = replicas;
         this.replicaLog = replicaLog;
         this.repairer = repairer;
-        this.snapshots = snapshots;
+        this.rowFetcher = rowFetcher;
         this.backlog = backlog;
         this.handlers = handlers;
         this.pacer = pacer;
         this.liveLatency = liveLatency;
         this.stream = stream;
-        for (WorkKind kind : WorkKind.values()) {
+        for (WorkKind kind : EnumSet.complementOf(EnumSet.of(WorkKind.BACKFILL))) {
             scans.put(kind, new WorkIndexScan(runtime, kind));
         }
     }
@@ -212,6 +214,7 @@ public final class BackgroundRepair {
             case OUTBOX -> 16;
             case RETAINED -> 4;
             case NON_PREFERRED_LEADER -> 2;
+            case BACKFILL -> 0; // The Backfiller visits these.
         };
     }
 
@@ -260,7 +263,8 @@ public final class BackgroundRepair {
             case BEHIND ->
                 pacer.hasBackgroundCredit()
                         && countInFlight() < pacer.getWindow()
-                        && (runtime.isDiskFull() || (!stream.isRunning() && snapshots.hasCapacity()));
+                        && (runtime.isDiskFull() || (!stream.isRunning() && rowFetcher.hasCapacity()));
+            case BACKFILL -> false;
             // These get a share above the window, so that a long catch-up does not starve them.
             case TAIL, RETAINED, OUTBOX -> countInFlight() < 2 * pacer.getWindow();
             // An election costs more than a repair and is less urgent, so it waits for the end of a catch-up.
@@ -289,9 +293,9 @@ public final class BackgroundRepair {
     private void startRepair(WorkKind kind, Replica replica) {
         tailCount += kind == WorkKind.TAIL ? 1 : 0;
         if (runtime.isDiskFull()) {
-            snapshots.dropOutdatedRows(replica);
+            rowFetcher.dropOutdatedRows(replica);
         } else {
-            snapshots.startTransfer(replica);
+            rowFetcher.startTransfer(replica);
         }
         if ((replica.getMark() != null || replica.hasTail()) && repairs.findState(replica) == null) {
             repairs.putState(replica, new Repair(kind, replica, runtime.getNowNanos()));

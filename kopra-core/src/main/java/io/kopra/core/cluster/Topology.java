@@ -221,10 +221,7 @@ public final class Topology {
     /** Returns this node's shards in which a member joins in the place of a voter whose data is lost. */
     public List<Integer> listRebuildingShards() {
         return IntStream.range(0, voterSets.length)
-                .filter(shard -> voterSets[shard] != null
-                        && shardMap.getShards(shard).getJoinsList().stream()
-                                .anyMatch(join ->
-                                        join.getFormerMemberId() == ShardRecords.NO_MEMBER && !join.getIsVacant()))
+                .filter(shard -> voterSets[shard] != null && ShardRecords.isRebuilding(shardMap.getShards(shard)))
                 .boxed()
                 .toList();
     }

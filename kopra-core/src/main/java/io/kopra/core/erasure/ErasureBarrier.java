@@ -184,11 +184,14 @@ public final class ErasureBarrier {
     }
 
     private String describeTimeout(Replica replica, PendingGroup group) {
-        return replica.getStablePosition() < group.position
+        return replica.getStablePosition() < group.position && !replica.needsRows()
                 ? "The node keeps log entries of group %s, because a full replica has not applied them"
                         .formatted(replica.getGroupId())
                 : "Sites %s are still catching up in group %s"
-                        .formatted(topology.listSiteNames(group.awaitedSites), replica.getGroupId());
+                        .formatted(
+                                topology.listSiteNames(
+                                        replica.needsRows() ? SiteSets.of(topology.getSite()) : group.awaitedSites),
+                                replica.getGroupId());
     }
 
     private void extendDeadline() {

@@ -1,5 +1,7 @@
 package io.kopra.core.membership;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
@@ -10,6 +12,7 @@ import io.kopra.core.model.SiteSets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +65,30 @@ final class MapEditor {
 
     void removeMember(int memberId) {
         members.remove(memberId);
+        for (int index = 0; index < shards.size(); index++) {
+            removeCopy(index, memberId);
+        }
+    }
+
+    void addLearner(int index, int memberId) {
+        shards.set(index, shards.get(index).toBuilder().addLearnerIds(memberId).build());
+    }
+
+    /** Releases the member's copy of the shard, if that is a learner's or a retained one. */
+    void removeCopy(int index, int memberId) {
+        Shard shard = shards.get(index);
+        if (ShardRecords.isLearner(shard, memberId)
+                || shard.getRetainedMemberIdsList().contains(memberId)) {
+            shards.set(
+                    index,
+                    shard.toBuilder()
+                            .clearLearnerIds()
+                            .addAllLearnerIds(Iterables.filter(shard.getLearnerIdsList(), id -> id != memberId))
+                            .clearRetainedMemberIds()
+                            .addAllRetainedMemberIds(
+                                    Iterables.filter(shard.getRetainedMemberIdsList(), id -> id != memberId))
+                            .build());
+        }
     }
 
     void recordRemovedAddress(String address) {
@@ -87,7 +114,11 @@ final class MapEditor {
     void abandonMember(Member skipped, Member forced) {
         updateMember(skipped.toBuilder().setIsAbandoned(true));
         for (int index = 0; index < shards.size(); index++) {
-            if (ShardRecords.isStoredBy(shards.get(index), forced.getSite(), forced.getMemberId())) {
+            boolean isForcedShard = ShardRecords.isStoredBy(shards.get(index), forced.getSite(), forced.getMemberId());
+            if (isForcedShard || ShardRecords.isLearner(shards.get(index), skipped.getMemberId())) {
+                removeCopy(index, skipped.getMemberId());
+            }
+            if (isForcedShard) {
                 replaceInShard(index, skipped, skipped.getMemberId(), true);
             }
         }
@@ -115,17 +146,55 @@ final class MapEditor {
 
     /** Lets {@code memberId} join the shard in place of the site's member. */
     void startJoin(int index, int site, int memberId) {
+        removeCopy(index, findLearnerId(index, site));
         setMember(index, site, memberId, createJoin(site, ShardRecords.getSourceId(shards.get(index), site)));
     }
 
-    /** Makes the site's joining member a voter, and releases the former one. */
+    /** Returns the shard's learner in {@code site}, or {@code NO_MEMBER}. */
+    int findLearnerId(int index, int site) {
+        for (int memberId : shards.get(index).getLearnerIdsList()) {
+            if (Objects.requireNonNull(members.get(memberId)).getSite() == site) {
+                return memberId;
+            }
+        }
+        return ShardRecords.NO_MEMBER;
+    }
+
+    /** Makes the site's joining member a voter that may lack rows, and retains the former voter's copy. */
     void finishJoin(int index, int site) {
         Shard shard = shards.get(index);
         Member formerVoter = members.get(ShardRecords.getSourceId(shard, site));
-        if (shard.getIsRecovering() && formerVoter != null && formerVoter.getState() == MemberState.LEAVING) {
+        if (shard.getIsRecovering()) {
+            keepRecoveredData(formerVoter);
+        }
+        Shard.Builder joined = removeBackfill(shard, site);
+        joined.addBackfillsBuilder()
+                .setSite(site)
+                .setJoinEpoch(ShardRecords.getJoinEpoch(shard, site, shard.getMemberIds(site)));
+        if (formerVoter != null) {
+            joined.addRetainedMemberIds(formerVoter.getMemberId());
+        }
+        shards.set(index, joined.build());
+        removeCopy(index, shard.getMemberIds(site));
+        setMember(index, site, shard.getMemberIds(site), null);
+    }
+
+    /** Records that the site's voter has all its rows. The shard's last backfill releases the retained copies. */
+    void finishBackfill(int index, int site) {
+        Shard.Builder shard = removeBackfill(shards.get(index), site);
+        shards.set(index, (shard.getBackfillsCount() == 0 ? shard.clearRetainedMemberIds() : shard).build());
+    }
+
+    private void keepRecoveredData(@Nullable Member formerVoter) {
+        if (formerVoter != null && formerVoter.getState() == MemberState.LEAVING) {
             updateMember(formerVoter.toBuilder().setKeepsRecoveredData(true));
         }
-        setMember(index, site, shard.getMemberIds(site), null);
+    }
+
+    private static Shard.Builder removeBackfill(Shard shard, int site) {
+        return shard.toBuilder()
+                .clearBackfills()
+                .addAllBackfills(Iterables.filter(shard.getBackfillsList(), backfill -> backfill.getSite() != site));
     }
 
     /** Starts a new epoch with the same members. */
@@ -140,8 +209,17 @@ final class MapEditor {
                         .setEpoch(version)
                         .setIsRecovering(true)
                         .build());
+        // A learner or a retained copy may have the last rows, and the recovered history must include its commits.
+        Shard shard = shards.get(index);
+        shards.set(index, shard.toBuilder().clearLearnerIds().build());
+        shard.getRetainedMemberIdsList().forEach(memberId -> keepRecoveredData(members.get(memberId)));
         setRecoverySources(
-                index, ShardRecords.streamCopySourceIds(shards.get(index)).boxed());
+                index,
+                Streams.concat(
+                                ShardRecords.streamCopySourceIds(shard).boxed(),
+                                shard.getLearnerIdsList().stream(),
+                                shard.getRetainedMemberIdsList().stream())
+                        .distinct());
     }
 
     private void setRecoverySources(int index, Stream<Integer> memberIds) {

@@ -198,7 +198,7 @@ final class MapPlanner {
                 .filter(shardFilter)
                 .filter(shard -> ShardRecords.countSources(shard, memberIds::contains) > 0)
                 .allMatch(shard ->
-                        ShardRecords.countSources(shard, id -> !memberIds.contains(id) && sourceFilter.test(id))
+                        ShardRecords.countIntactSources(shard, id -> !memberIds.contains(id) && sourceFilter.test(id))
                                 >= ShardRecords.getMajority(shard));
     }
 
@@ -269,7 +269,7 @@ final class MapPlanner {
                 Shard shard = editor.getShard(index);
                 int memberId = shard.getMemberIds(site);
                 int ownerId = owner.getIsAbandoned() ? chooseSubstituteId(memberId, owners) : owner.getMemberId();
-                if (moves.tryMoveShard(index, site, ownerId, movingCount < maxMovingCount)) {
+                if (moves.tryMoveShard(index, site, ownerId, movingCount < 2L * maxMovingCount)) {
                     movingCount++;
                 }
             }
@@ -319,9 +319,9 @@ final class MapPlanner {
             if (member.getState() == MemberState.LEAVING
                     && member.getMemberId() != shardMap.getRecoveryMemberId()
                     && IntStream.range(0, shardMap.getShardsCount())
-                            .noneMatch(index -> ShardRecords.isStoredBy(
+                            .noneMatch(index -> ShardRecords.isKeptBy(
                                             editor.getShard(index), member.getSite(), member.getMemberId())
-                                    || ShardRecords.isStoredBy(
+                                    || ShardRecords.isKeptBy(
                                             shardMap.getShards(index), member.getSite(), member.getMemberId()))) {
                 editor.removeMember(member.getMemberId());
                 if (!observations.isLive(member.getMemberId())) {

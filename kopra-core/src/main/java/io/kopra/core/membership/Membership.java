@@ -5,7 +5,6 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.catchup.BulkPacer;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Messenger;
@@ -14,6 +13,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.membership.copy.CopyContext;
 import io.kopra.core.membership.copy.CopySource;
 import io.kopra.core.membership.copy.Resync;
 import io.kopra.core.membership.copy.ShardCleaner;
@@ -41,6 +41,8 @@ import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.transfer.InboundStreams;
+import io.kopra.core.transfer.RowFetcher;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +72,7 @@ public final class Membership {
     private final Controller controller;
     private final BranchFence branchFence;
     private final ShardCopier copier;
+    private final InboundStreams streams;
     private final CopySource source;
     private final ShardCleaner cleaner;
     private final ReconfigurationAcceptor reconfigurationAcceptor;
@@ -97,7 +100,7 @@ public final class Membership {
             ClusterClocks clocks,
             Host host,
             ChangeLog changeLog,
-            BulkPacer bulkPacer,
+            RowFetcher rowFetcher,
             RecoveredState recovered,
             LongSupplier maxLeaseNanos) {
         this.runtime = runtime;
@@ -110,35 +113,21 @@ public final class Membership {
         MapStore store = new MapStore(runtime, topology, messenger, batches, host);
         controller = new Controller(runtime, topology, localVoter, detector, store, this::sendMessage);
         branchFence = new BranchFence(runtime, topology, this::sendMapNotice);
-        copier = new ShardCopier(
-                runtime,
-                topology,
-                localVoter,
-                batches,
-                replicas,
-                replicaLog,
-                terms,
-                clocks,
-                this::sendMessage,
-                changeLog,
-                bulkPacer,
-                recovered.copiedJoinEpochs());
+        CopyContext context = new CopyContext(
+                runtime, localVoter, batches, replicas, replicaLog, changeLog, rowFetcher, this::sendMessage);
+        cleaner = new ShardCleaner(runtime, topology, batches, replicaLog, recovered);
+        copier = new ShardCopier(context, clocks, cleaner, recovered.copiedJoinEpochs());
+        streams = rowFetcher.getStreams();
         reconfigurationAcceptor =
                 new ReconfigurationAcceptor(runtime, topology, batches, replicas, this::sendMessage, store);
         reconfigurationProposer = new ReconfigurationProposer(
                 runtime, topology, localVoter, this::sendMessage, reconfigurationAcceptor, copier, store);
         source = new CopySource(
-                runtime,
-                topology,
-                batches,
-                replicas,
-                replicaLog,
-                terms,
-                this::sendMessage,
+                context,
+                cleaner,
                 messenger.getReplyQueues().background(),
                 maxLeaseNanos,
                 reconfigurationAcceptor::getState);
-        cleaner = new ShardCleaner(runtime, topology, batches, replicaLog, recovered);
     }
 
     /**
@@ -178,10 +167,14 @@ public final class Membership {
             controller.runTick();
             reconfigurationProposer.runTick();
             cleaner.dropReleasedShards();
+            if (cleaner.pollUsableShardsChanged()) {
+                copier.reviewJoins();
+            }
             sendNoticeIfUnprobed();
         }
         notifyFormerVoters();
         branchFence.runTick();
+        streams.retryStreams();
         copier.advanceCopies();
         source.expireStreams();
     }
@@ -231,12 +224,12 @@ public final class Membership {
 
     /** Called after the node has switched to a new map. {@code previousPeers} may wait for its leases to end. */
     public void handleNewMap(List<Peer> previousPeers) {
+        cleaner.reviewShards();
         if (resync != null) {
             resync.reviewShards();
         } else {
             copier.reviewJoins();
         }
-        cleaner.reviewShards();
         for (Peer peer : previousPeers) {
             sendMessage(
                     peer.getMemberId(),
@@ -281,6 +274,7 @@ public final class Membership {
     /** Called when a member's next incarnation first asks this node for its progress. */
     public void handleRestart(int memberId) {
         reconfigurationProposer.discardVote(memberId);
+        source.closeStreams(memberId);
     }
 
     /** An empty node uses no relay, so its link to the controller may be down. */
@@ -330,8 +324,8 @@ public final class Membership {
         if (resync == null && !batches.isStalled()) {
             MemberReport.Builder report = MemberReport.newBuilder()
                     .setIsDiskFull(runtime.isDiskFull())
-                    .addAllProcedureNames(topology.getProcedureNames())
-                    .putAllCopiedJoinEpochs(copier.getCopiedJoinEpochs());
+                    .addAllProcedureNames(topology.getProcedureNames());
+            copier.fillReport(report);
             sendMessage(senderId, Lane.CONTROL, createAnswer.apply(report.build()));
         }
     }

@@ -49,4 +49,14 @@ record Observations(
         MemberReport report = liveReports.get(memberId);
         return report != null && report.getCopiedJoinEpochsOrDefault(shard, 0) == joinEpoch;
     }
+
+    boolean hasLearned(int memberId, int shard) {
+        MemberReport report = liveReports.get(memberId);
+        return report != null && report.getLearnedShardsList().contains(shard);
+    }
+
+    boolean hasBackfilled(int memberId, int shard, long joinEpoch) {
+        MemberReport report = liveReports.get(memberId);
+        return report != null && report.getBackfilledJoinEpochsOrDefault(shard, 0) == joinEpoch;
+    }
 }

@@ -58,6 +58,7 @@ public final class ShardMaps {
     /** Returns whether every shard has its intended voters, so that only a failure or an operator calls for a change. */
     public static boolean isConverged(ShardMap shardMap) {
         return countPendingMoves(shardMap) == 0
+                && shardMap.getShardsList().stream().noneMatch(ShardRecords::isInTransfer)
                 && !ProvisionalMaps.isProvisional(shardMap)
                 && shardMap.getMembersList().stream()
                         .map(Member::getState)

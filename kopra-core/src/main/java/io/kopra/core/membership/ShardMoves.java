@@ -1,13 +1,37 @@
 package io.kopra.core.membership;
 
+import io.kopra.api.proto.Backfill;
 import io.kopra.api.proto.Join;
+import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
 
-/** The steps that take a shard from one member of a site to another. {@link MapPlanner} chooses the shards and the members. */
+/**
+ * The steps that take a shard from one member of a site to another (journal/moves.md). {@link MapPlanner} chooses the shards
+ * and the members.
+ *
+ * <ol>
+ *   <li>The new member is a learner, and copies the shard while the old one votes. This step is omitted if the old one is down.
+ *   <li>It joins: it copies the logs from a majority, and the site has no vote.
+ *   <li>It votes, and backfills the rows that it lacks. The old member is released when no voter lacks any.
+ * </ol>
+ */
 final class ShardMoves {
+    /** A site sends its requests for a joining shard to other sites, so it cuts over at most this share of its shards at a time. */
+    private static final int SITE_SHARE_DIVISOR = 16;
+    /** The same for one node's shards, unless that is below {@link #MIN_CUTOVERS}. */
+    private static final int NODE_SHARE_DIVISOR = 32;
+
+    private static final int MIN_CUTOVERS = 16;
+
+    /** By site, the number of further cutovers that may start. */
+    private final Map<Integer, Integer> freeCutoverCounts = new HashMap<>();
+
     private final ShardMap shardMap;
     private final Observations observations;
     private final MapEditor editor;
@@ -18,7 +42,15 @@ final class ShardMoves {
         this.editor = editor;
     }
 
+    /** Returns whether the shard counts against a limit of concurrent copies. Cutovers have their own, and a learner that is down none. */
     boolean isMoving(int index, int site) {
+        int learnerId = editor.findLearnerId(index, site);
+        return (isJoining(index, site) && !observations.isLive(ShardRecords.getSourceId(editor.getShard(index), site)))
+                || (learnerId != ShardRecords.NO_MEMBER
+                        && !observations.downIds().contains(learnerId));
+    }
+
+    private boolean isJoining(int index, int site) {
         return SiteSets.contains(editor.getShard(index).getJoiningSites(), site);
     }
 
@@ -30,25 +62,61 @@ final class ShardMoves {
      * @param mayStart whether a planned move may start. A shard leaves a member that is down in any case.
      */
     boolean tryMoveShard(int index, int site, int targetId, boolean mayStart) {
+        int learnerId = editor.findLearnerId(index, site);
+        if (learnerId != targetId || (observations.isLive(learnerId) && !observations.canJoin(learnerId))) {
+            editor.removeCopy(index, learnerId);
+        }
         Shard shard = editor.getShard(index);
         int memberId = shard.getMemberIds(site);
-        if (targetId == ShardRecords.NO_MEMBER) {
+        if (targetId != ShardRecords.NO_MEMBER && isJoining(index, site)) {
+            redirectJoin(index, site, targetId);
             return false;
         }
-        if (isMoving(index, site)) {
-            redirectJoin(index, site, targetId);
-        } else if (memberId != targetId
-                && observations.canJoin(targetId)
-                && hasLiveMajorityWithout(shard, memberId)
-                && (observations.downIds().contains(memberId)
-                        || (mayStart
-                                && isIntact(shard)
-                                && keepsWritableMajority(shard, memberId)
-                                && keepsProcedures(shard, memberId, targetId)))) {
+        if (memberId == targetId || !observations.canJoin(targetId)) {
+            return false;
+        }
+        boolean isDown = observations.downIds().contains(memberId);
+        if (!isDown && learnerId != targetId) {
+            boolean canLearn = mayStart && !shard.getIsRecovering() && shard.getBackfillsCount() == 0;
+            if (canLearn) {
+                editor.addLearner(index, targetId);
+            }
+            return canLearn;
+        }
+        if (hasLiveMajorityWithout(shard, memberId)
+                && (isDown || (canCutOver(index, memberId, targetId) && tryCountCutover(site)))) {
             editor.startJoin(index, site, targetId);
-            return true;
+            return learnerId != targetId;
         }
         return false;
+    }
+
+    private boolean canCutOver(int index, int memberId, int learnerId) {
+        Shard shard = editor.getShard(index);
+        return observations.hasLearned(learnerId, index)
+                && isIntact(shard)
+                && keepsWritableMajority(shard, memberId)
+                && keepsProcedures(shard, memberId, learnerId);
+    }
+
+    private boolean tryCountCutover(int site) {
+        int freeCount = freeCutoverCounts.computeIfAbsent(site, this::countFreeCutovers);
+        freeCutoverCounts.put(site, freeCount - 1);
+        return freeCount > 0;
+    }
+
+    private int countFreeCutovers(int site) {
+        int shardCount = shardMap.getShardsCount();
+        long memberCount = shardMap.getMembersList().stream()
+                .filter(member -> member.getSite() == site && member.getState() == MemberState.ACTIVE)
+                .count();
+        long maxCount = Math.min(
+                Math.ceilDiv(shardCount, SITE_SHARE_DIVISOR),
+                Math.max(MIN_CUTOVERS, shardCount / Math.max(1, memberCount) / NODE_SHARE_DIVISOR));
+        return (int) (maxCount
+                - IntStream.range(0, shardCount)
+                        .filter(index -> isJoining(index, site))
+                        .count());
     }
 
     /** Ends the steps whose members have reported their completion. */
@@ -58,6 +126,13 @@ final class ShardMoves {
             for (Join join : shard.getJoinsList()) {
                 if (observations.hasCopied(shard.getMemberIds(join.getSite()), index, join.getEpoch())) {
                     editor.finishJoin(index, join.getSite());
+                }
+            }
+            Shard joined = editor.getShard(index);
+            for (Backfill backfill : joined.getBackfillsList()) {
+                if (observations.hasBackfilled(
+                        ShardRecords.getVoterId(joined, backfill.getSite()), index, backfill.getJoinEpoch())) {
+                    editor.finishBackfill(index, backfill.getSite());
                 }
             }
         }
@@ -88,7 +163,7 @@ final class ShardMoves {
     }
 
     private boolean isIntact(Shard shard) {
-        return ShardRecords.countVoters(shard, observations::isLive) == shard.getMemberIdsCount();
+        return ShardRecords.countIntactVoters(shard, observations::isLive) == shard.getMemberIdsCount();
     }
 
     /** The site has no voter during a move. A shard that refuses writes already loses nothing, and a move may free its disks. */
@@ -107,7 +182,7 @@ final class ShardMoves {
     }
 
     private boolean hasLiveMajorityWithout(Shard shard, int memberId) {
-        return ShardRecords.countVoters(shard, id -> id != memberId && observations.isLive(id))
+        return ShardRecords.countIntactVoters(shard, id -> id != memberId && observations.isLive(id))
                 >= ShardRecords.getMajority(shard);
     }
 }

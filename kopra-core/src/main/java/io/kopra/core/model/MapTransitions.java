@@ -5,6 +5,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** The rules that hold between a shard map and its successor, whether that is committed, forced or chosen by a fallback. */
@@ -34,6 +35,7 @@ public final class MapTransitions {
         for (int index = 0; index < next.getShardsCount(); index++) {
             transition.subjectId = index;
             transition.checkRecord(next.getShards(index));
+            transition.checkCopies(next.getShards(index));
             if (!previous.getShards(index).equals(next.getShards(index))) {
                 transition.checkChange(previous.getShards(index), next.getShards(index));
             }
@@ -92,8 +94,45 @@ public final class MapTransitions {
         }
     }
 
+    private void checkCopies(Shard shard) {
+        int learnerSites = 0;
+        for (int memberId : shard.getLearnerIdsList()) {
+            requireRule(
+                    !ShardRecords.isEvicted(next, memberId) && !shard.getIsRecovering(),
+                    "learner_ids are members, outside a recovery");
+            int site = Objects.requireNonNull(nextMembers.get(memberId)).getSite();
+            requireRule(
+                    !SiteSets.contains(learnerSites, site) && !ShardRecords.isKeptBy(shard, site, memberId),
+                    "a site has at most one learner, which has no other role in the shard");
+            learnerSites |= SiteSets.of(site);
+        }
+        for (int memberId : shard.getRetainedMemberIdsList()) {
+            requireRule(
+                    nextMembers.containsKey(memberId)
+                            && shard.getBackfillsCount() > 0
+                            && ShardRecords.countSources(shard, id -> id == memberId) == 0,
+                    "retained_member_ids are members without votes, during a backfill");
+        }
+    }
+
+    private void checkReleases(Shard before, Shard after) {
+        ShardRecords.streamRowSourceIds(before)
+                .filter(memberId -> after.getBackfillsCount() > 0 && !ShardRecords.isEvicted(next, memberId))
+                .forEach(memberId -> requireRule(
+                        ShardRecords.isKeptBy(
+                                after,
+                                Objects.requireNonNull(nextMembers.get(memberId))
+                                        .getSite(),
+                                memberId),
+                        "no copy is released while a voter lacks rows"));
+    }
+
     private void checkChange(Shard before, Shard after) {
-        requireRule(after.getEpoch() == next.getVersion(), "a changed shard has the new version as its epoch");
+        checkReleases(before, after);
+        requireRule(
+                after.getEpoch() == next.getVersion()
+                        || ShardRecords.clearTransfers(after).equals(ShardRecords.clearTransfers(before)),
+                "a changed shard has the new version as its epoch");
         for (int site = 0; site < after.getMemberIdsCount(); site++) {
             int sourceId = ShardRecords.getSourceId(after, site);
             requireRule(

@@ -2,6 +2,7 @@ package io.kopra.core.model;
 
 import com.google.common.collect.Streams;
 import io.kopra.api.Shards;
+import io.kopra.api.proto.Backfill;
 import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
@@ -140,6 +141,12 @@ public final class ShardRecords {
         return shard.getMemberIdsCount() / 2 + 1;
     }
 
+    /** Returns whether a member joins in the place of a voter that still has its data. */
+    public static boolean hasCutover(Shard shard) {
+        return shard.getJoinsCount() > 0
+                && shard.getJoinsList().stream().anyMatch(join -> join.getFormerMemberId() != NO_MEMBER);
+    }
+
     public static @Nullable Join findJoin(Shard shard, int site) {
         for (int index = 0; index < shard.getJoinsCount(); index++) {
             if (shard.getJoins(index).getSite() == site) {
@@ -178,6 +185,13 @@ public final class ShardRecords {
                                 shard.getRecoverySourceIdsList().stream().mapToInt(Integer::intValue))
                         .distinct()
                 : streamSourceIds(shard);
+    }
+
+    /** Returns the members from which a voter or a learner may fetch rows. */
+    public static IntStream streamRowSourceIds(Shard shard) {
+        return IntStream.concat(
+                streamSourceIds(shard),
+                shard.getRetainedMemberIdsList().stream().mapToInt(Integer::intValue));
     }
 
     /** Returns the members that hold every vote of their site. */
@@ -228,6 +242,49 @@ public final class ShardRecords {
                 || shard.getRecoverySourceIdsList().contains(memberId);
     }
 
+    /** Like {@link #isStoredBy}, and includes a retained copy. That counts in no quorum. */
+    public static boolean isKeptBy(Shard shard, int site, int memberId) {
+        return isStoredBy(shard, site, memberId)
+                || shard.getRetainedMemberIdsList().contains(memberId);
+    }
+
+    public static boolean isLearner(Shard shard, int memberId) {
+        return shard.getLearnerIdsCount() > 0 && shard.getLearnerIdsList().contains(memberId);
+    }
+
+    /** Returns whether a member other than the voters has data of the shard, or a voter may lack some. */
+    public static boolean isInTransfer(Shard shard) {
+        return shard.getJoinsCount() + shard.getLearnerIdsCount() + shard.getBackfillsCount() > 0;
+    }
+
+    /** Returns whether a member copies the shard in the place of a voter whose data is lost. */
+    public static boolean isRebuilding(Shard shard) {
+        return shard.getBackfillsCount() > shard.getRetainedMemberIdsCount()
+                || shard.getJoinsList().stream()
+                        .anyMatch(join -> join.getFormerMemberId() == NO_MEMBER && !join.getIsVacant());
+    }
+
+    public static @Nullable Backfill findBackfill(Shard shard, int site) {
+        for (int index = 0; index < shard.getBackfillsCount(); index++) {
+            if (shard.getBackfills(index).getSite() == site) {
+                return shard.getBackfills(index);
+            }
+        }
+        return null;
+    }
+
+    /** Like {@link #countSources}, without those that may lack rows. A majority of these has the rows of every group. */
+    public static int countIntactSources(Shard shard, IntPredicate memberFilter) {
+        return countMembers(
+                shard, site -> findBackfill(shard, site) == null ? getSourceId(shard, site) : NO_MEMBER, memberFilter);
+    }
+
+    /** Like {@link #countVoters}, without those that may lack rows. */
+    public static int countIntactVoters(Shard shard, IntPredicate memberFilter) {
+        return countMembers(
+                shard, site -> findBackfill(shard, site) == null ? getVoterId(shard, site) : NO_MEMBER, memberFilter);
+    }
+
     public static int countVoters(Shard shard, IntPredicate memberFilter) {
         return countMembers(shard, site -> getVoterId(shard, site), memberFilter);
     }
@@ -245,13 +302,13 @@ public final class ShardRecords {
         return count;
     }
 
-    /** Returns the shards that store data on {@code lostMemberIds}, and have no majority of sources without them. */
+    /** Returns the shards that store data on {@code lostMemberIds}, and have no majority of intact sources without them. */
     public static List<Integer> listShardsLosingMajority(ShardMap shardMap, Set<Integer> lostMemberIds) {
         return IntStream.range(0, shardMap.getShardsCount())
                 .filter(index -> {
                     Shard shard = shardMap.getShards(index);
                     return countSources(shard, lostMemberIds::contains) > 0
-                            && countSources(shard, id -> !lostMemberIds.contains(id)) < getMajority(shard);
+                            && countIntactSources(shard, id -> !lostMemberIds.contains(id)) < getMajority(shard);
                 })
                 .boxed()
                 .toList();

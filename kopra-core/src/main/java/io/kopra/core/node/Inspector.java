@@ -58,6 +58,8 @@ final class Inspector {
                 .setIncarnation(localVoter.incarnation())
                 .setLaggingGroupCount(roles.backgroundRepair.getLaggingGroupCount())
                 .setUnreadChangeCount(roles.backgroundRepair.estimateOverdueChanges())
+                .setLearningShardCount(roles.rowFetcher.countLearnedShards())
+                .setBackfillGroupCount(roles.rowFetcher.getBackfillGroupCount())
                 .setStandbyShardCount(roles.standby.getShardCount())
                 .setShedShardCount(roles.shedding.countShedShards())
                 .addAllSuccessions(roles.takeovers.listOwnSuccessions())

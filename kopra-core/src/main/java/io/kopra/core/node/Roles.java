@@ -3,6 +3,7 @@ package io.kopra.core.node;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.Response;
+import io.kopra.core.catchup.Backfiller;
 import io.kopra.core.catchup.BackgroundRepair;
 import io.kopra.core.catchup.BulkPacer;
 import io.kopra.core.catchup.CatchUpQueries;
@@ -13,8 +14,6 @@ import io.kopra.core.catchup.LogStreamSource;
 import io.kopra.core.catchup.OverdueCheck;
 import io.kopra.core.catchup.RepairPacer;
 import io.kopra.core.catchup.Repairer;
-import io.kopra.core.catchup.SnapshotReceiver;
-import io.kopra.core.catchup.SnapshotSender;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.LoadMonitor;
@@ -79,6 +78,8 @@ import io.kopra.core.scrub.UploadCollector;
 import io.kopra.core.scrub.ValueIndexer;
 import io.kopra.core.transaction.DeleteOnlyEntries;
 import io.kopra.core.transaction.Evaluator;
+import io.kopra.core.transfer.InboundStreams;
+import io.kopra.core.transfer.RowFetcher;
 import io.kopra.core.watch.WatchService;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.Accepted;
@@ -141,8 +142,8 @@ final class Roles {
     private final Repairer repairer;
     private final CatchUpQueries catchUpQueries;
     private final LogStreamSource streamSource;
-    private final SnapshotSender snapshotSender;
-    private final SnapshotReceiver snapshotReceiver;
+    final RowFetcher rowFetcher;
+    private final Backfiller backfiller;
     final OverdueCheck overdueCheck;
     private final CurrentReads currentReads;
     private final PlacementPolicy placementPolicy;
@@ -260,9 +261,15 @@ final class Roles {
                 retention);
         bulkPacer =
                 new BulkPacer(runtime.timers(), runtime.environment().clock(), runtime.intervals(), batches::isBehind);
-        snapshotSender = new SnapshotSender(groupMessenger, replicas, learner);
-        snapshotReceiver = new SnapshotReceiver(
-                runtime, localVoter, groupMessenger, batches, replicaLog, learner, retention, bulkPacer);
+        rowFetcher = new RowFetcher(
+                runtime,
+                topology,
+                batches,
+                replicaLog,
+                learner,
+                retention,
+                new InboundStreams(runtime, topology, messenger, batches, replicas, bulkPacer::acquireBytes));
+        backfiller = new Backfiller(runtime, topology, replicas, replicaLog, rowFetcher);
         overdueCheck = new OverdueCheck(runtime, replicas);
 
         recovered.dirtyReplicas().forEach(overdueCheck::updateCheck);
@@ -290,7 +297,7 @@ final class Roles {
         erasureSweeper = new ErasureSweeper(runtime, replicas, this::submitCall);
         beforeImageCollector = new BeforeImageCollector(runtime, localVoter, replicas, this::submitCall);
         legacyErasureMigration = new LegacyErasureMigration(
-                runtime, localVoter, replicas, peerRecords, snapshotReceiver::dropPartialRows, this::submitCall);
+                runtime, localVoter, replicas, peerRecords, rowFetcher::dropPartialRows, this::submitCall);
         deadLetters = new DeadLetterCounts(runtime, topology, replicas);
         recovered.dirtyReplicas().forEach(deadLetters::updateCount);
         forwarder = new Forwarder(runtime, topology, messenger, clocks);
@@ -318,7 +325,7 @@ final class Roles {
                 pacer,
                 liveLatency,
                 new LogStream(runtime, localVoter, standby, loadMonitor, pacer, catchUpQueries, pageApplier),
-                snapshotReceiver,
+                rowFetcher,
                 backlog,
                 Map.of(
                         WorkKind.RETAINED,
@@ -431,8 +438,6 @@ final class Roles {
             }
             case POSITION_QUERY -> currentReads.handleQuery(replica, site, message.getPositionQuery());
             case POSITION_REPLY -> currentReads.handleReply(replica, voters, site, message.getPositionReply());
-            case SNAPSHOT_REQUEST -> snapshotSender.handleRequest(replica, site, message.getSnapshotRequest());
-            case SNAPSHOT_CHUNK -> snapshotReceiver.handleChunk(replica, site, message.getSnapshotChunk());
             case ERASURE_QUERY -> erasureResponder.handleQuery(replica, voters, site, message.getErasureQuery());
             case ERASURE_REPLY -> erasureBarrier.handleReply(replica, site, message.getErasureReply());
             case SCRUB -> scrubber.handleMessage(replica, site, message.getScrub());
@@ -456,11 +461,12 @@ final class Roles {
             elections.advanceElection(replica);
             writes.advanceWrites(replica);
             currentReads.advanceWaiters(replica);
-            snapshotReceiver.advanceTransfer(replica);
+            rowFetcher.advanceTransfer(replica);
             backgroundRepair.advanceRepair(replica);
         }
+        backfiller.handleChangedReplica(replica);
         if (replica.mayHaveUnneededRows()) {
-            snapshotReceiver.dropPartialRows(replica);
+            rowFetcher.dropPartialRows(replica);
         }
         advanceOutbox(replica);
         watches.advanceWatches(replica);
@@ -515,7 +521,8 @@ final class Roles {
         currentReads.retryWaiters();
         reads.releaseIdleState();
         watches.expireWatches();
-        snapshotReceiver.retryTransfers();
+        rowFetcher.retryTransfers();
+        backfiller.runTick();
         overdueCheck.runDueChecks();
         liveLatency.sampleWrites(localVoter.topology(), runtime.events(), runtime.getNowNanos());
         backgroundRepair.resumeWork();

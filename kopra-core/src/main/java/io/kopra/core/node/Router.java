@@ -1,6 +1,7 @@
 package io.kopra.core.node;
 
 import com.google.common.collect.Lists;
+import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ProcedureCall;
 import io.kopra.core.catchup.Repairer;
@@ -84,7 +85,9 @@ public final class Router {
     }
 
     public void routeCall(PendingCall call) {
-        if (topology.findVotersIfVoting(call.getShard()) == null) {
+        if (call.getRequest().getRead().getConsistency() == Consistency.PINNED) {
+            reads.servePinnedRead(call);
+        } else if (topology.findVotersIfVoting(call.getShard()) == null) {
             forwarder.forwardToShard(call);
         } else {
             // Only the client's site counts a request, so that the voters' rates add up to the group's.

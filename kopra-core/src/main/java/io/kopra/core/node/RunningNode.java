@@ -134,7 +134,7 @@ final class RunningNode implements Membership.Host {
                 clocks,
                 this,
                 roles.changeLog,
-                roles.bulkPacer,
+                roles.rowFetcher,
                 recovered,
                 peerRecords::getMaxLeaseNanos);
         rollbackGuard = new RollbackGuard(

@@ -5,6 +5,7 @@ import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.coordinator.RecipientSites;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.Placements;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.AppliedQuery;
 import io.kopra.core.proto.GroupMessage;
@@ -30,6 +31,8 @@ import io.kopra.core.wire.StableNotice;
 public final class Retention {
     /** How many entries are kept, beyond what safety needs, so that a lagging full replica needs no snapshot. */
     private static final int MAX_LAGGING_ENTRIES = 1024;
+    /** That limit is suspended for this long after the start of a cutover, so that the new voter keeps the rows that it has copied. */
+    private static final int CUTOVER_LEASES = 10;
 
     private final NodeRuntime runtime;
     private final LocalVoter localVoter;
@@ -62,7 +65,7 @@ public final class Retention {
         if (newCommit > replica.getCommitPosition() && replica.hasConflictingTail()) {
             newCommit = replica.getCommitPosition();
         }
-        long newStable = Math.clamp(stablePosition, replica.getStablePosition(), newCommit);
+        long newStable = Math.clamp(replica.limitTrimming(stablePosition), replica.getStablePosition(), newCommit);
         boolean isCommitAdvanced = newCommit > replica.getCommitPosition();
         if (isCommitAdvanced || newStable > replica.getStablePosition()) {
             replicaLog.logProgress(replica, newCommit, newStable);
@@ -214,7 +217,8 @@ public final class Retention {
             }
         }
         boolean waitsForAll = placement.getPromotedSites() == 0
-                && majorityPosition - lowestPosition <= MAX_LAGGING_ENTRIES
+                && (majorityPosition - lowestPosition <= MAX_LAGGING_ENTRIES
+                        || runtime.getNowNanos() < replica.getActivity().cutoverEndNanos)
                 && (lowestPosition == majorityPosition
                         || runtime.getNowNanos() >= replica.getActivity().bypassEndNanos);
         return Math.max(replica.getStablePosition(), waitsForAll ? lowestPosition : majorityPosition);
@@ -226,6 +230,10 @@ public final class Retention {
         if (activity.appliedPositions == null || activity.appliedEpoch != voters.getEpoch()) {
             activity.appliedPositions = new long[voters.getSiteCount()];
             activity.appliedEpoch = voters.getEpoch();
+            if (ShardRecords.hasCutover(voters.getRecord())) {
+                activity.cutoverEndNanos = runtime.getNowNanos()
+                        + CUTOVER_LEASES * runtime.intervals().leaseNanos();
+            }
         }
         return activity.appliedPositions;
     }

@@ -48,7 +48,8 @@ final class Pins {
 
     private static final long IDLE_TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
     private static final int SMALL_EFFECTS_BYTES = 64 << 10;
-    private static final int SITE_BITS = 3;
+    /** A pin id ends with the id of the member that holds the pin, which keeps it when the shard moves away. */
+    private static final int MEMBER_BITS = 20;
 
     /** A group's rows at one position. */
     static final class Pin {
@@ -114,9 +115,8 @@ final class Pins {
         this.maxEffectsBytes = maxEffectsBytes;
     }
 
-    /** Returns the site whose node holds the pin. */
-    static int getPinSite(long pinId) {
-        return (int) (pinId & ((1 << SITE_BITS) - 1));
+    static int getPinMemberId(long pinId) {
+        return (int) (pinId & ((1 << MEMBER_BITS) - 1));
     }
 
     /**
@@ -150,7 +150,8 @@ final class Pins {
 
     /** Pins the replica's commit position, and returns the pin's id. */
     long createPin(Replica replica, Call call) {
-        long pinId = runtime.environment().random().nextLong(1, 1L << 50) << SITE_BITS | localVoter.getSite();
+        long pinId = runtime.environment().random().nextLong(1, Long.MAX_VALUE >> MEMBER_BITS) << MEMBER_BITS
+                | localVoter.topology().getMemberId();
         Pin pin = new Pin(
                 pinId,
                 call.getCertificateId(),

@@ -90,9 +90,7 @@ public final class ReadService {
         boolean hasPosition = consistency == Consistency.AT_LEAST || consistency == Consistency.EXACT;
         // After a loss of data, a replica at that position still has each earlier write that has survived.
         boolean isReached = hasPosition && read.getPosition() <= localVoter.getClientPosition(replica);
-        if (consistency == Consistency.PINNED) {
-            servePinnedRead(voters, createJob(call));
-        } else if (replica.hasRows() && (isReached || consistency == Consistency.SNAPSHOT)) {
+        if (replica.hasRows() && (isReached || consistency == Consistency.SNAPSHOT)) {
             executeRead(replica, call);
         } else if (consistency == Consistency.SNAPSHOT && replica.isChangingRowSites()) {
             // This choice falls back on the demoted sites.
@@ -212,31 +210,32 @@ public final class ReadService {
         return GroupExport.checkCutEpoch(read, topology.getShardMap());
     }
 
-    private void servePinnedRead(VoterSet voters, ReadJob job) {
+    /** Needs no vote in the shard and no replica, because a pin is a snapshot of the store. */
+    public void servePinnedRead(PendingCall call) {
+        servePinnedRead(createJob(call));
+    }
+
+    private void servePinnedRead(ReadJob job) {
         PendingCall call = job.getCall();
         ReadRequest read = call.getRequest().getRead();
-        int site = Pins.getPinSite(read.getPinId());
+        int memberId = Pins.getPinMemberId(read.getPinId());
         Pins.Pin pin = pins.findPin(read.getPinId(), call.getRequest().getGroupId());
         if (pin != null) {
             pins.recordUse(pin, call.getCall());
-            queryPin(voters, pin, job);
+            queryPin(pin, job);
             return;
         }
         job.releasePermits();
-        if (site == topology.getSite() || site >= voters.getSiteCount()) {
+        if (memberId == topology.getMemberId() || topology.findMember(memberId) == null) {
             call.sendError(
                     ErrorCode.POSITION_TOO_OLD,
-                    "Pin %d has expired, or its node has restarted".formatted(read.getPinId()));
-        } else if (SiteSets.contains(voters.getReadableSites(), site)) {
-            forwarder.forwardToSite(call, voters, site);
-        } else {
-            call.sendError(
-                    ErrorCode.UNAVAILABLE,
-                    "Site %s, which holds the pin, is unreachable".formatted(topology.getSiteName(site)));
+                    "Pin %d has expired, or its node has restarted or left the cluster".formatted(read.getPinId()));
+        } else if (!forwarder.tryForwardToMember(call, memberId)) {
+            call.sendError(ErrorCode.UNAVAILABLE, "Member %d, which holds the pin, is unreachable".formatted(memberId));
         }
     }
 
-    private void queryPin(VoterSet voters, Pins.Pin pin, ReadJob job) {
+    private void queryPin(Pins.Pin pin, ReadJob job) {
         PendingCall call = job.getCall();
         ReadRequest read = call.getRequest().getRead();
         Response header = pin.version.createResponse().setPinId(read.getPinId()).build();
@@ -252,11 +251,11 @@ public final class ReadService {
                 if (job.finishAttempt()) {
                     releasePinIfRequested(read);
                 } else {
-                    servePinnedRead(voters, job);
+                    servePinnedRead(job);
                 }
             });
         } else {
-            job.getPermit().awaitGrant(call, () -> servePinnedRead(voters, job));
+            job.getPermit().awaitGrant(call, () -> servePinnedRead(job));
         }
     }
 

@@ -72,4 +72,7 @@ public final class Activity {
     public int comparedSites;
 
     public long comparedPosition;
+
+    /** Until this time, the stable position waits for a full site however far it lags. */
+    public long cutoverEndNanos;
 }

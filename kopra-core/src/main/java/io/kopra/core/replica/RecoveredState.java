@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param dirtyReplicas the replicas that are ahead of their stored headers, in order of first change
  * @param unsettledAccepts the accepts that were in the recent change list, in WAL order
  * @param behindCounts by shard, the number of groups that are {@link WorkKind#BEHIND}
+ * @param backfillCounts the same for {@link WorkKind#BACKFILL}
  * @param copiedJoinEpochs by shard, the epoch of the last join whose copy was completed
  */
 public record RecoveredState(
@@ -28,6 +29,7 @@ public record RecoveredState(
         Collection<LoggedAccept> unsettledAccepts,
         RecentRecords recentRecords,
         Map<Integer, Long> behindCounts,
+        Map<Integer, Long> backfillCounts,
         Map<Integer, Long> copiedJoinEpochs,
         InterleavedRuns interleavedRuns) {
     public record LoggedAccept(long sequence, String groupId, LogId logEnd) {}

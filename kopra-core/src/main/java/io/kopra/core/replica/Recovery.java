@@ -106,7 +106,8 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
                     recovery.dirtyReplicas.values(),
                     recovery.unsettledAccepts,
                     recovery.recentRecords,
-                    recovery.countBehindGroups(snapshot),
+                    recovery.countGroups(snapshot, WorkKind.BEHIND),
+                    recovery.countGroups(snapshot, WorkKind.BACKFILL),
                     StoreKeys.readShardValues(snapshot, StoreKeys.COPIED_JOIN_EPOCHS),
                     recovery.interleavedRuns);
         }
@@ -237,16 +238,15 @@ public final class Recovery implements Replica.Effector, Storage.BatchReplayer {
         return dropSequences.getOrDefault(shard, 0L) >= sequence;
     }
 
-    private Map<Integer, Long> countBehindGroups(StoreSnapshot snapshot) {
+    private Map<Integer, Long> countGroups(StoreSnapshot snapshot, WorkKind kind) {
         Map<Integer, Long> counts = new HashMap<>();
-        ByteString start = StoreKeys.createWorkKey(WorkKind.BEHIND, ByteString.EMPTY);
+        ByteString start = StoreKeys.createWorkKey(kind, ByteString.EMPTY);
         snapshot.scanRange(Table.METADATA, start, start.concat(StoreKeys.GROUP_END), false, (key, _) -> {
             counts.merge(StoreKeys.parseShard(key.substring(start.size())), 1L, Long::sum);
             return true;
         });
         for (Replica replica : dirtyReplicas.values()) {
-            long change = Boolean.compare(
-                    WorkKind.BEHIND.isIn(replica.getWorkKinds()), WorkKind.BEHIND.isIn(replica.storedWorkKinds));
+            long change = Boolean.compare(kind.isIn(replica.getWorkKinds()), kind.isIn(replica.storedWorkKinds));
             counts.merge(replica.getShard(), change, Long::sum);
         }
         return counts;

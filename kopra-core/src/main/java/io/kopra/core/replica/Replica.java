@@ -72,6 +72,9 @@ public final class Replica {
     GroupState state = GroupState.getDefaultInstance();
     boolean hasRows = true;
     boolean hasRejectedRows;
+    boolean isBackfilling;
+    private boolean isFetchingRows;
+    private long withheldStablePosition;
 
     /** The replica has needed rows since it last dropped or installed any, so the store may have chunks of a snapshot. */
     private boolean mayHavePartialRows;
@@ -129,6 +132,7 @@ public final class Replica {
     private long tailBatchId;
     boolean isReferenced;
     boolean isChanged;
+    boolean isRemoved;
     boolean isIndexRequested;
 
     /** Null unless the group is in use. Losing it costs time, never correctness. */
@@ -301,6 +305,39 @@ public final class Replica {
 
     public boolean needsRows() {
         return !hasRows && Placements.isRowSite(placement, site);
+    }
+
+    /**
+     * Returns whether a shard copy has left out rows on which the stable position may rest. That ends when they are installed, or
+     * when a placement without this site is stable.
+     */
+    public boolean isBackfilling() {
+        return isBackfilling;
+    }
+
+    public boolean isFetchingRows() {
+        return isFetchingRows;
+    }
+
+    public void startFetchingRows() {
+        isFetchingRows = true;
+    }
+
+    /** Returns the highest stable position that {@link #limitTrimming} has withheld, or 0. */
+    public long finishFetchingRows() {
+        long position = withheldStablePosition;
+        isFetchingRows = false;
+        withheldStablePosition = 0;
+        return position;
+    }
+
+    /** Returns the stable position to log if {@code position} is stable. Rows that are in transit need the retained entries. */
+    public long limitTrimming(long position) {
+        if (!isFetchingRows) {
+            return position;
+        }
+        withheldStablePosition = Math.max(withheldStablePosition, Math.min(position, commitPosition));
+        return stablePosition;
     }
 
     /** Returns whether a change of the row sites is not stable yet. New ones may then lack rows, and demoted ones keep theirs. */
@@ -520,8 +557,12 @@ public final class Replica {
 
     private int computeWorkKinds() {
         int kinds = hasRows && state.getOutboxMessageCount() > 0 ? WorkKind.OUTBOX.getMask() : 0;
-        if (mark != null || needsRows()) {
+        kinds |= isBackfilling ? WorkKind.BACKFILL.getMask() : 0;
+        if (mark != null || (needsRows() && !isBackfilling)) {
             return kinds | WorkKind.BEHIND.getMask();
+        }
+        if (needsRows()) {
+            return hasTail() ? kinds | WorkKind.TAIL.getMask() : kinds;
         }
 
         if (promisedBallot.getSite() != site && placement.getHomeSite() == site && Placements.isAssigned(placement)) {
@@ -584,6 +625,7 @@ public final class Replica {
             replaceTail(copied.getBallot(), copied.getFirstPosition(), copied.getEntriesList());
         }
         advancePositions(record.getCommitPosition(), record.getStablePosition(), effector);
+        isBackfilling |= record.getStartsBackfill();
         if (record.hasMark()) {
             raisePromise(record.getMark().getBallot());
             mark = mark == null ? record.getMark() : Ballots.selectHigherMark(mark, record.getMark());
@@ -624,6 +666,7 @@ public final class Replica {
                 ? Placements.internPlacement(getEntry(lastPosition).getState().getPlacement())
                 : placement;
         mayHavePartialRows = !hasRows && (mayHavePartialRows || needsRows());
+        isBackfilling = isBackfilling && !hasRows && (needsRows() || isChangingRowSites());
         earlierWorkKinds |= workKinds;
         workKinds = computeWorkKinds();
     }
@@ -746,6 +789,7 @@ public final class Replica {
         heapEntries = null;
         tailBytes = 0;
         storedValidEnd = Math.min(storedValidEnd, lastPosition);
+        withheldStablePosition = 0;
         resetCount++;
     }
 

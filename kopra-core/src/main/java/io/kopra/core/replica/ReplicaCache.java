@@ -1,18 +1,23 @@
 package io.kopra.core.replica;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.Shards;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.CacheLines;
+import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -168,6 +173,58 @@ public final class ReplicaCache {
         return true;
     }
 
+    /** Runs {@code action} with the replicas of {@code groupIds}, in that order. One job reads those that are not cached. */
+    public void withReplicas(List<String> groupIds, Consumer<List<Replica>> action) {
+        Map<String, List<Consumer<Replica>>> startedLoads = new LinkedHashMap<>();
+        for (String groupId : groupIds) {
+            if (findReplica(groupId) == null && !droppingShards.get(topology.computeShard(groupId))) {
+                loadingGroups.computeIfAbsent(
+                        groupId, _ -> startedLoads.computeIfAbsent(groupId, _ -> new ArrayList<>(2)));
+            }
+        }
+        if (!startedLoads.isEmpty()) {
+            loadReplicas(startedLoads);
+        }
+        Replica[] loaded = new Replica[groupIds.size()];
+        int[] pendingCount = {loaded.length + 1};
+        Runnable countLoad = () -> {
+            if (--pendingCount[0] == 0) {
+                action.accept(Arrays.asList(loaded));
+                Arrays.asList(loaded).forEach(Replica::removePin);
+            }
+        };
+        for (int index = 0; index < loaded.length; index++) {
+            int loadedIndex = index;
+            withReplica(groupIds.get(index), replica -> {
+                replica.addPin();
+                loaded[loadedIndex] = replica;
+                countLoad.run();
+            });
+        }
+        countLoad.run();
+    }
+
+    private void loadReplicas(Map<String, List<Consumer<Replica>>> actionsByGroupId) {
+        int shardCount = topology.getShardMap().getShardsCount();
+        int site = topology.getSite();
+        runtime.events().countEvents(EventCounts.Event.LOADED_REPLICAS, actionsByGroupId.size());
+        runtime.queryStore(
+                snapshot -> actionsByGroupId.keySet().stream()
+                        .map(groupId -> ReplicaCodec.loadWithoutTail(
+                                snapshot, groupId, Shards.computeShard(groupId, shardCount), site))
+                        .toList(),
+                loaded -> loaded.forEach(replica ->
+                        loadTail(replica, Objects.requireNonNull(actionsByGroupId.get(replica.getGroupId())))));
+    }
+
+    private void loadTail(Replica replica, List<Consumer<Replica>> actions) {
+        if (replica.hasTail()) {
+            tailLoader.loadTail(replica, () -> finishLoad(replica, actions));
+        } else {
+            finishLoad(replica, actions);
+        }
+    }
+
     public HeapTails getTails() {
         return tails;
     }
@@ -186,13 +243,9 @@ public final class ReplicaCache {
             return;
         }
         runtime.events().countEvent(EventCounts.Event.LOADED_REPLICAS);
-        runtime.queryStore(snapshot -> ReplicaCodec.loadWithoutTail(snapshot, groupId, shard, site), replica -> {
-            if (replica.hasTail()) {
-                tailLoader.loadTail(replica, () -> finishLoad(replica, actions));
-            } else {
-                finishLoad(replica, actions);
-            }
-        });
+        runtime.queryStore(
+                snapshot -> ReplicaCodec.loadWithoutTail(snapshot, groupId, shard, site),
+                replica -> loadTail(replica, actions));
     }
 
     private void finishLoad(Replica replica, List<Consumer<Replica>> actions) {
@@ -213,7 +266,10 @@ public final class ReplicaCache {
         List<Replica> candidates = replicas.listReplicas().stream()
                 .filter(replica -> shards.get(replica.getShard()))
                 .toList();
-        candidates.stream().filter(Replica::isPinned).forEach(replica -> idleShards.clear(replica.getShard()));
+        // A role could start work on a changed replica, and then overwrite the header of its successor.
+        candidates.stream()
+                .filter(replica -> replica.isPinned() || replica.isChanged)
+                .forEach(replica -> idleShards.clear(replica.getShard()));
         if (idleShards.isEmpty()) {
             return idleShards;
         }
@@ -258,6 +314,10 @@ public final class ReplicaCache {
 
     /** Notes that the open batch holds a record of the replica. */
     void markDirty(Replica replica) {
+        if (replica.isRemoved) {
+            throw new InvariantViolationError(
+                    "A record changes a replica that has left the cache: groupId=" + replica.getGroupId());
+        }
         tails.updateReplica(replica);
         if (replica.lastSequence != batches.getOpenSequence() || replica.dirtySequence == 0) {
             recentRecords.addRecord(replica, batches.getOpenSequence());

@@ -52,6 +52,7 @@ public final class ReplicaCodec {
         replica.setState(header.getState());
         replica.hasRows = !header.getLacksRows();
         replica.hasRejectedRows = header.getHasRejectedRows();
+        replica.isBackfilling = header.getIsBackfilling();
         replica.mark = header.hasMark() ? header.getMark() : null;
         replica.historyOffset = header.getHistoryOffset();
         replica.storedEntries = StoredEntries.fromHeader(header);
@@ -123,6 +124,7 @@ public final class ReplicaCodec {
                 .setState(replica.state)
                 .setLacksRows(!replica.hasRows)
                 .setHasRejectedRows(replica.hasRejectedRows)
+                .setIsBackfilling(replica.isBackfilling)
                 .setHistoryOffset(replica.historyOffset);
         if (!Ballots.isSame(replica.promisedBallot, replica.acceptedBallot)) {
             header.setPromisedBallot(replica.promisedBallot);

@@ -164,6 +164,7 @@ final class ReplicaEvictor {
     }
 
     void removeReplica(Replica replica) {
+        replica.isRemoved = true;
         replicas.removeReplica(replica);
         tails.removeReplica(replica);
     }

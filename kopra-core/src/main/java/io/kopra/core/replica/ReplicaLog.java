@@ -43,6 +43,7 @@ public final class ReplicaLog {
     private final List<CommitListener> commitListeners = new ArrayList<>();
     private final Replica.Effector effector = new LiveEffector();
     private final long[] behindCounts;
+    private final BackfillCounts backfills;
     private ObjLongConsumer<Replica> overwriteListener = (_, _) -> {};
     private BiConsumer<Replica, GroupState> skipListener = (_, _) -> {};
     private Consumer<Replica> forkSuspicionListener = _ -> {};
@@ -58,6 +59,11 @@ public final class ReplicaLog {
         this.cache = cache;
         behindCounts = new long[topology.getShardMap().getShardsCount()];
         recovered.behindCounts().forEach((shard, count) -> behindCounts[shard] = count);
+        backfills = new BackfillCounts(batches, behindCounts.length, recovered.backfillCounts());
+    }
+
+    public BackfillCounts getBackfills() {
+        return backfills;
     }
 
     /** Deletes the replicas of those of {@code shards} in which no group is in use, and returns these shards. */
@@ -65,6 +71,7 @@ public final class ReplicaLog {
         BitSet idleShards = cache.removeIdleShards(shards);
         idleShards.stream().forEach(shard -> {
             behindCounts[shard] = 0;
+            backfills.clearShard(shard);
             batches.saveDroppedShard(shard);
         });
         return idleShards;
@@ -207,6 +214,9 @@ public final class ReplicaLog {
             } else if (behindSinceNanos.size() < MAX_TIMED_BEHIND_GROUPS) {
                 behindSinceNanos.put(replica.getGroupId(), runtime.getNowNanos());
             }
+        }
+        if (WorkKind.BACKFILL.isIn(previousKinds ^ replica.getWorkKinds())) {
+            backfills.addGroups(replica.getShard(), replica.isBackfilling() ? 1 : -1);
         }
         cache.markDirty(replica);
     }

@@ -32,6 +32,8 @@ public final class StoreKeys {
     /** Before a shard's index: the join epoch of this node's last complete copy of the shard. */
     public static final ByteString COPIED_JOIN_EPOCHS = ByteString.copyFromUtf8("j");
 
+    /** Before a shard's index: the shard generation of the copy that this node has made as a learner. */
+    public static final ByteString LEARNED_GENERATIONS = ByteString.copyFromUtf8("l");
     /** Before a shard's index: the WAL batch that last deleted the shard's replicas. */
     static final ByteString DROP_SEQUENCES = ByteString.copyFromUtf8("d");
 
@@ -75,7 +77,12 @@ public final class StoreKeys {
         return (short) value;
     }
 
-    private static int computeHash(String groupId) {
+    /** Returns the hash in a key of HEADERS. */
+    public static int parseHash(ByteString groupKey) {
+        return groupKey.substring(Short.BYTES).asReadOnlyByteBuffer().getInt();
+    }
+
+    public static int computeHash(String groupId) {
         return groupId.hashCode() * 0x9E3779B9;
     }
 

@@ -110,6 +110,16 @@ public final class Forwarder {
         call.sendError(ErrorCode.UNAVAILABLE, "No voter of shard %d is reachable".formatted(call.getShard()));
     }
 
+    /** Passes a read that only {@code memberId} can serve, unless that member is known to be unreachable. */
+    public boolean tryForwardToMember(PendingCall call, int memberId) {
+        Peer peer = topology.findPeer(memberId);
+        boolean isReachable = peer != null ? !peer.isSilent() : isResponsive(memberId);
+        if (isReachable) {
+            forwardCall(call, memberId, call.getOrigin().declinedSites());
+        }
+        return isReachable;
+    }
+
     private boolean isResponsive(int memberId) {
         Peer peer = topology.findPeer(memberId);
         return peer != null ? !peer.isSuspected() : !probeIdsByMemberId.containsKey(memberId);

@@ -228,6 +228,7 @@ class MapPlannerTest {
         shardMap = createMap(3, 2, 64);
         applyChange(MembershipChange.newBuilder().setDrain("b0"));
         planOnce(Map.of());
+        planOnce(Map.of());
         assertThat(joinCount).isPositive();
 
         applyChange(MembershipChange.newBuilder().setDrain("a0"));
@@ -476,6 +477,13 @@ class MapPlannerTest {
                             shard.getMemberIds(join.getSite()),
                             (_, report) -> report.toBuilder()
                                     .putCopiedJoinEpochs(shardIndex, join.getEpoch())
+                                    .putBackfilledJoinEpochs(shardIndex, join.getEpoch())
+                                    .build()));
+            shard.getLearnerIdsList()
+                    .forEach(memberId -> reports.computeIfPresent(
+                            memberId,
+                            (_, report) -> report.toBuilder()
+                                    .addLearnedShards(shardIndex)
                                     .build()));
         }
         long previousVersion = shardMap.getVersion();

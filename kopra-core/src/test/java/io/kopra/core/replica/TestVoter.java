@@ -82,6 +82,7 @@ public final class TestVoter {
                 new RecentRecords(16),
                 Map.of(),
                 Map.of(),
+                Map.of(),
                 InterleavedRuns.NONE);
     }
 

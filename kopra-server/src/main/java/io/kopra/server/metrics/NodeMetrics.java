@@ -133,6 +133,8 @@ public final class NodeMetrics implements AutoCloseable {
         registerStatusGauge("shard.map.version", NodeStatus::getShardMapVersion);
         registerStatusGauge("shards", NodeStatus::getShardCount);
         registerStatusGauge("joining.shards", NodeStatus::getJoiningShardCount);
+        registerStatusGauge("learning.shards", NodeStatus::getLearningShardCount);
+        registerStatusGauge("backfill.groups", NodeStatus::getBackfillGroupCount);
         registerStatusGauge("standby.shards", NodeStatus::getStandbyShardCount);
         registerStatusGauge("lagging.groups", NodeStatus::getLaggingGroupCount);
         registerStatusGauge("outbox.groups", NodeStatus::getOutboxGroupCount);

@@ -85,6 +85,8 @@ final class MembershipChecker {
                 }
             }
         }
-        return null;
+        return shardMap.getShardsList().stream().anyMatch(ShardRecords::isInTransfer)
+                ? "a shard has a learner or a backfill"
+                : null;
     }
 }

@@ -26,8 +26,8 @@ class DemotionScenarioTest {
             .toList();
     private final List<Integer> newSites = sitesByDistance.subList(0, 2);
     private final List<Integer> demotedSites = sitesByDistance.subList(2, 4);
-    private final Runnable deliverRequests =
-            script.dropMessages(sent -> sent.message().hasSnapshotRequest() && newSites.contains(sent.senderSite()));
+    private final Runnable deliverRequests = script.dropCopyMessages(
+            sent -> sent.isRowRequest() && newSites.contains(sent.sender().getSite()));
 
     @BeforeEach
     void changeFullSites() {

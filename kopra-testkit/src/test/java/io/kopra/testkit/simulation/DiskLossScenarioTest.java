@@ -205,20 +205,21 @@ class DiskLossScenarioTest {
     void recoveryCopiesTheRowsThatOnlyAJoiningMemberHolds(boolean isJoinerCutOff) {
         script.commitWrite(A);
         script.runFor(2 * LEASE_NANOS);
-        script.getMachine(A).getData().wipeDisks().run();
-        script.runUntil(() -> script.getCounter(A, "copied_groups") > 0);
-        // A new member votes one lease duration after its copy, so A has the rows and is still joining.
+        MoveScript moves = new MoveScript(script);
+        Machine joiner = moves.replaceNode(A);
+        script.runUntil(() -> moves.getShard().getJoinsCount() > 0);
+        // A new member votes one lease duration after its copy, so it has the rows and is still joining.
         script.runFor(LEASE_NANOS / 2);
-        List.of(B, C)
-                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
-        // After a restart, A repeats its copy, so it is still joining when B and C start theirs.
-        script.getMachine(A).killProcess().run();
-        script.runFor(5 * LEASE_NANOS);
 
+        List.of(A, B, C)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        // After a restart, it repeats its copy, so it is still joining when B and C start theirs.
+        joiner.killProcess().run();
+        script.runFor(5 * LEASE_NANOS);
         assertThat(script.changeMembership(
                         D,
                         MembershipChange.newBuilder()
-                                .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(List.of(2, 3)))))
+                                .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(List.of(1, 2, 3)))))
                 .isNull();
         if (isJoinerCutOff) {
             Runnable heal = script.isolateSites(A);
@@ -227,10 +228,14 @@ class DiskLossScenarioTest {
         }
         script.awaitSettledMembers();
 
-        assertThat(script.cluster.getMembership().getLatestMap().getShardsList())
-                .allMatch(shard -> shard.getGeneration() != 0);
-        assertThat(script.countGenerations()).isEqualTo(1);
-        assertThat(List.of(A, B, C)).allMatch(site -> script.getCounter(site, "emptied_groups") == 0);
+        assertThat(moves.getShard().getGeneration()).isNotZero();
+        assertThat(script.cluster.getMembership().listMaps())
+                .extracting(
+                        shardMap -> shardMap.getShards(moves.getShardIndex()).getGeneration())
+                .containsOnly(0L, moves.getShard().getGeneration());
+        assertThat(script.cluster.getMachines())
+                .allMatch(machine -> machine.sumCounters().getOrDefault("emptied_groups", 0L) == 0);
+        assertThat(script.readCount(GROUP_ID, B)).isOne();
         script.auditCluster();
     }
 

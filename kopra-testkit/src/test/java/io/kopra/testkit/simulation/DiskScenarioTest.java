@@ -76,8 +76,7 @@ class DiskScenarioTest {
         commit.getSetPlacementBuilder().setHomeSite("a").addAllFullSites(List.of("a", "b", "d"));
         script.awaitSuccesses(List.of(script.execute(
                 A, script.createRequest(GROUP_ID).setCommit(commit).build())));
-        script.runUntil(() -> !script.sentMessages.isEmpty()
-                && script.sentMessages.getLast().message().hasSnapshotChunk());
+        script.runUntil(() -> script.sentCopyMessages.stream().anyMatch(sent -> sent.isRowChunk()));
         script.cutPowerAfterSteps(D, stepCount);
         script.commitWrites(A, List.of(GROUP_ID), 3);
         script.auditCluster();

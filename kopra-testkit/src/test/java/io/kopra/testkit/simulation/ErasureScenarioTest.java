@@ -107,7 +107,7 @@ class ErasureScenarioTest {
     /** The stable position stops waiting for a full site that lacks over 1,024 entries. */
     @Test
     void waitsForAnUnfinishedSnapshot() {
-        Runnable deliverChunks = script.dropMessages(sent -> sent.message().hasSnapshotChunk());
+        Runnable deliverChunks = script.dropCopyMessages(sent -> sent.isRowChunk());
         CommitRequest.Builder commit =
                 script.testbed.client().createCommit(script.testbed.registry().allocateId());
         commit.getSetPlacementBuilder().setHomeSite("a").addAllFullSites(List.of("a", "b", "c", "d"));

@@ -154,7 +154,7 @@ class FullDiskScenarioTest {
 
         assertThat(script.sentMessages)
                 .anyMatch(sent -> sent.message().getFetch().getRefusedLogBytes() > 0);
-        assertThat(script.sentMessages).noneMatch(sent -> sent.message().hasSnapshotRequest());
+        assertThat(script.sentCopyMessages).noneMatch(sent -> sent.isRowRequest());
     }
 
     @Test

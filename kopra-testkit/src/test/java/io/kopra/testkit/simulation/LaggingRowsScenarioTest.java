@@ -50,8 +50,8 @@ class LaggingRowsScenarioTest {
     @Test
     void joinFinishesIfTheFormerVoterIsAPromotedWitnessWithoutRows() {
         Runnable deliverMessages =
-                script.dropMessages(sent -> sent.body().groupId().equals(groupId)
-                        && (sent.receiverSite() == B || sent.message().hasSnapshotChunk()));
+                script.dropMessages(sent -> sent.body().groupId().equals(groupId) && sent.receiverSite() == B);
+        Runnable deliverChunks = script.dropCopyMessages(sent -> sent.isRowChunk());
         commitPlacement("b", "c");
         commitWrites();
         commitPlacement("a", "b", "c");
@@ -62,6 +62,7 @@ class LaggingRowsScenarioTest {
         script.getMachine(C).getData().wipeDisks().run();
         script.runFor(LEASE_NANOS);
         deliverMessages.run();
+        deliverChunks.run();
         deliverCopies.run();
 
         assertRecovery(WRITE_COUNT);
@@ -287,6 +288,7 @@ class LaggingRowsScenarioTest {
 
     /** Returns the machine that replaces A. */
     private Machine startMoveOfSystemShard() {
+        new MoveScript(script).skipLearner(ShardRecords.computeSystemShard(getLatestMap()));
         script.cluster.markRetiring(script.getMachine(A));
         Machine spare = script.cluster.addMachine(A);
         Replacement.Builder replacement = Replacement.newBuilder()

@@ -434,6 +434,8 @@ class MembershipScenarioTest {
     /** Otherwise two maps would have one version. */
     @Test
     void fallbackBuildsOnACommittedMapThatOnlyUnreachableVotersHaveAdopted() {
+        // With more shards, the controller would commit maps for their learners meanwhile.
+        script = ScriptedCluster.startWithShards(1);
         Machine spare = script.cluster.getMachine(startMoveOfSystemShard());
         script.runFor(LEASE_NANOS / 4);
         long version = script.cluster.getMembership().getLatestMap().getVersion();

@@ -29,14 +29,13 @@ class PartialRowsScenarioTest {
         Runnable _ = copyFirstChunk();
         Runnable restart = script.getMachine(D).killProcess();
         setFullSites("a", "b", "c");
-        Runnable _ = script.dropMessages(sent -> sent.message().hasSnapshotRequest());
+        Runnable _ = script.dropCopyMessages(sent -> sent.isRowRequest());
 
         restart.run();
         script.auditCluster();
 
-        assertThat(script.sentMessages)
-                .anyMatch(
-                        sent -> !sent.message().getSnapshotChunk().getNextKey().isEmpty());
+        assertThat(script.sentCopyMessages)
+                .anyMatch(sent -> sent.isRowChunk() && !sent.reply().getChunk().getIsLast());
         assertThat(listStoredKeys(D)).isEmpty();
         assertThat(listStoredKeys(A)).isNotEmpty();
     }
@@ -44,7 +43,7 @@ class PartialRowsScenarioTest {
     @ParameterizedTest
     @CsvSource({"false, false", "true, false", "false, true"})
     void deletionFreesThePartialRowsOnAFullDisk(boolean hasMissedPut, boolean isRestarted) {
-        Runnable deliverRequests = copyFirstChunk();
+        Runnable deliverChunks = copyFirstChunk();
         Runnable freeDisk = script.getHardware(D).fullDisk.addHold();
         script.runFor(20 * LEASE_NANOS);
         assertThat(listStoredKeys(D)).as("the rows of an unchanged group").isNotEmpty();
@@ -59,22 +58,22 @@ class PartialRowsScenarioTest {
 
         assertThat(listStoredKeys(D)).isEmpty();
         freeDisk.run();
-        deliverRequests.run();
+        deliverChunks.run();
         script.auditCluster();
         assertThat(listStoredKeys(D)).isEqualTo(listStoredKeys(A));
     }
 
-    /** Makes site D a full site, whose requests for later chunks are dropped until the returned action runs. */
+    /** Makes site D a full site, whose later chunks are dropped until the returned action runs. */
     private Runnable copyFirstChunk() {
         for (int index = 0; index < 8; index++) {
             Action action = script.testbed.registry().createAction(null, List.of(), List.of(), 30_000, 0);
             script.awaitSuccesses(List.of(script.execute(A, script.createWrite(GROUP_ID, action))));
         }
-        Runnable deliverRequests = script.dropMessages(
-                sent -> !sent.message().getSnapshotRequest().getStartKey().isEmpty());
+        Runnable deliverChunks = script.dropCopyMessages(sent -> sent.isRowChunk()
+                && !sent.reply().getChunk().getRowRanges(0).getStartKey().isEmpty());
         setFullSites("a", "b", "c", "d");
         script.runFor(2 * LEASE_NANOS);
-        return deliverRequests;
+        return deliverChunks;
     }
 
     private List<ByteString> listStoredKeys(int site) {

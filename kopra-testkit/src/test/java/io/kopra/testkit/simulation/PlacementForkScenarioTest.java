@@ -310,7 +310,7 @@ class PlacementForkScenarioTest {
         script.runFor(3 * LEASE_NANOS);
         Runnable endLag = script.dropMessages(
                 sent -> sent.receiverSite() == C && !sent.message().hasScrub());
-        Runnable deliverChunks = script.dropMessages(sent -> sent.message().hasSnapshotChunk());
+        Runnable deliverChunks = script.dropCopyMessages(sent -> sent.isRowChunk());
 
         script.commitWrite(A);
         script.runFor(8 * LEASE_NANOS);

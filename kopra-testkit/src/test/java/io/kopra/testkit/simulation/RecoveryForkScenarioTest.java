@@ -19,6 +19,7 @@ import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** After a recovery or a forced start, a fork is reported only if the remaining members hold two histories. */
@@ -117,12 +118,17 @@ class RecoveryForkScenarioTest {
                 .setNewAddress(joiner.createMember().getAddress());
         assertThat(script.changeMembership(A, MembershipChange.newBuilder().setReplace(replacement)))
                 .isNull();
-        script.runUntil(() -> joiner.sumCounters().getOrDefault("copied_groups", 0L) > 0);
+        int shard = Shards.computeShard(groupId, shardMap.getShardsCount());
+        script.runUntil(() -> joiner.getShardMap() != null
+                && Objects.requireNonNull(joiner.getShardMap()).getShards(shard).getJoinsCount() > 0);
+        long learnedCount = joiner.sumCounters().getOrDefault("copied_groups", 0L);
+        script.runUntil(() -> joiner.sumCounters().getOrDefault("copied_groups", 0L) > learnedCount);
         Runnable heal = script.addRule(LinkRule.isolateMachines(voters));
         voters.forEach(voter -> voter.getData()
                 .restoreBackup(backups.get(voter.getSite()), false)
                 .run());
         script.cluster.getNetwork().resetConnections(script.cluster.getMachines());
+
         forked.commitWrite(groupId, A);
         script.runFor(LEASE_NANOS);
         heal.run();

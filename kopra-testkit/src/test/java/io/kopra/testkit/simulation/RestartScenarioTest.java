@@ -32,7 +32,7 @@ class RestartScenarioTest {
     @Test
     void rebootedNodeWithoutRowsStartsIfOnlyAWitnessListsTheGroup() {
         Runnable restartWitness = script.getMachine(E).killProcess();
-        Runnable deliverChunks = script.dropMessages(sent -> sent.message().hasSnapshotChunk());
+        Runnable deliverChunks = script.dropCopyMessages(sent -> sent.isRowChunk());
         SetPlacement.Builder placement =
                 SetPlacement.newBuilder().setHomeSite("a").addAllFullSites(List.of("a", "b", "c", "d"));
         script.awaitSuccesses(List.of(script.execute(

@@ -215,7 +215,7 @@ class ReturnScenarioTest {
     @ParameterizedTest
     @ValueSource(ints = {B, D})
     void fullSiteThatWaitsForItsRowsRetiresNothing(int restartedSite) {
-        Runnable deliverSnapshots = script.dropMessages(sent -> sent.message().hasSnapshotRequest());
+        Runnable deliverSnapshots = script.dropCopyMessages(sent -> sent.isRowRequest());
         CommitRequest.Builder move =
                 script.testbed.client().createCommit(script.testbed.registry().allocateId());
         move.getSetPlacementBuilder().setHomeSite("a").addAllFullSites(List.of("a", "b", "d"));

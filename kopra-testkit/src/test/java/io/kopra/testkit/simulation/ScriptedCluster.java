@@ -19,8 +19,11 @@ import io.kopra.core.model.NodeSettings.Capacity;
 import io.kopra.core.model.NodeSettings.ReadPolicy;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.proto.CopyReply;
+import io.kopra.core.proto.CopyRequest;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.Accepted;
@@ -86,6 +89,20 @@ final class ScriptedCluster {
         }
     }
 
+    record SentCopyMessage(Machine sender, Machine receiver, CopyRequest request, CopyReply reply) {
+        SentCopyMessage(Machine sender, Machine receiver, MembershipMessage message) {
+            this(sender, receiver, message.getCopyRequest(), message.getCopyReply());
+        }
+
+        boolean isRowRequest() {
+            return request.hasRowsGeneration();
+        }
+
+        boolean isRowChunk() {
+            return reply.getChunk().getRowRangesCount() > 0;
+        }
+    }
+
     /** A request whose response may not have arrived. */
     final class PendingResponse {
         private final List<Response> responses = new ArrayList<>();
@@ -110,6 +127,7 @@ final class ScriptedCluster {
     final Testbed testbed;
     final SimulatedCluster cluster;
     final List<SentMessage> sentMessages = new ArrayList<>();
+    final List<SentCopyMessage> sentCopyMessages = new ArrayList<>();
     private final LivenessChecker liveness;
     private final Set<String> groupIds = new TreeSet<>();
     private final Table<String, Long, Long> historyIds = HashBasedTable.create();
@@ -141,6 +159,10 @@ final class ScriptedCluster {
         cluster.addObserver(new ClusterObserver() {
             @Override
             public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
+                frame.getNodeMessagesList().stream()
+                        .map(NodeMessage::getMembership)
+                        .filter(message -> message.hasCopyRequest() || message.hasCopyReply())
+                        .forEach(message -> sentCopyMessages.add(new SentCopyMessage(sender, receiver, message)));
                 cluster.getNetwork()
                         .getExpander()
                         .listMessages(frame)
@@ -275,6 +297,13 @@ final class ScriptedCluster {
     Runnable dropMessages(Predicate<SentMessage> isDropped) {
         return addRule(transmission -> transmission.dropGroupMessages(message -> isDropped.test(new SentMessage(
                 transmission.getSender().getSite(), transmission.getReceiver().getSite(), message))));
+    }
+
+    /** Drops the matching messages of shard copies, learners and row transfers. */
+    Runnable dropCopyMessages(Predicate<SentCopyMessage> isDropped) {
+        return addRule(transmission -> transmission.dropMembershipMessages(message -> (message.hasCopyRequest()
+                        || message.hasCopyReply())
+                && isDropped.test(new SentCopyMessage(transmission.getSender(), transmission.getReceiver(), message))));
     }
 
     /** Removes terms and substitutions from the lease messages, so that leadership moves only by elections. */

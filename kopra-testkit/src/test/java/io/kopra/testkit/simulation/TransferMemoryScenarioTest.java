@@ -15,12 +15,8 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Request;
 import io.kopra.core.proto.Frame;
-import io.kopra.core.proto.GroupMessage;
-import io.kopra.core.proto.SnapshotChunk;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.Accepted;
-import io.kopra.core.wire.ControlMessage;
-import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.core.wire.TransferChunk;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.Machine;
@@ -252,12 +248,9 @@ class TransferMemoryScenarioTest {
     }
 
     private long measureSnapshotRows(Frame frame) {
-        return ReplicaMessage.decodeMessages(frame).stream()
-                .map(message -> message instanceof ControlMessage control
-                        ? control.content()
-                        : GroupMessage.getDefaultInstance())
-                .map(GroupMessage::getSnapshotChunk)
-                .map(SnapshotChunk::getRecords)
+        return frame.getNodeMessagesList().stream()
+                .map(message ->
+                        message.getMembership().getCopyReply().getChunk().getRecords())
                 .filter(records -> !records.isEmpty())
                 .mapToLong(records -> TransferChunk.decodeFrame(records).sizeBytes())
                 .sum();

@@ -87,19 +87,18 @@ class UnequalForkScenarioTest {
     void promotedWitnessTakesNoRowsFromTheOtherSide() {
         forked = new ForkedCluster(5);
         script = forked.script;
-        Runnable healChunks = script.dropMessages(sent -> sent.message().hasSnapshotChunk() && sent.senderSite() != A);
+        Runnable healChunks = script.dropCopyMessages(
+                sent -> sent.isRowChunk() && sent.sender().getSite() != A);
         Runnable heal = forkGroup(List.of(B, A, C), 3, () -> {
             forked.commitPlacement(GROUP_ID, B, List.of(B, A, C, E));
             script.runFor(5 * LEASE_NANOS);
             commitWrites(B, 4);
         });
-        Runnable healGroup = script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID)
-                && !sent.message().hasSnapshotChunk()
-                && !sent.message().hasSnapshotRequest());
-        script.sentMessages.clear();
+        Runnable healGroup = script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID));
+        script.sentCopyMessages.clear();
         heal.run();
-        script.runUntil(() -> script.sentMessages.stream()
-                .anyMatch(sent -> sent.message().getSnapshotChunk().hasState() && sent.senderSite() == A));
+        script.runUntil(() -> script.sentCopyMessages.stream()
+                .anyMatch(sent -> sent.isRowChunk() && sent.sender().getSite() == A));
         script.runFor(LEASE_NANOS);
 
         assertThat(script.describeReplica(GROUP_ID, E).getHasRows()).isFalse();

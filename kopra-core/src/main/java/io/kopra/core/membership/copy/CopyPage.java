@@ -8,7 +8,9 @@ import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.HistoryPoints;
+import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.Placements;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.ChosenState;
 import io.kopra.core.proto.GroupHeader;
@@ -170,9 +172,13 @@ final class CopyPage {
     private final List<Listing> listings;
     private final Map<String, Group> groups = new LinkedHashMap<>();
     private final ByteString nextKey;
-    private int loadingCount;
+
     private boolean isReleased;
     private boolean keepsLastRows;
+    private boolean defersRows;
+    /** Present in the pass of a learner. */
+    private @Nullable ListingCursors passCursors;
+
     private boolean acceptsLostRows = true;
 
     /**
@@ -180,20 +186,12 @@ final class CopyPage {
      * @param earlierStablePositions for each group whose rows this page may give up. Sources list at different
      *     times, so only a position that was stable before all of these listings shows that a group's rows are lost.
      */
-    CopyPage(
-            NodeRuntime runtime,
-            Topology topology,
-            LocalVoter localVoter,
-            ReplicaCache replicas,
-            ReplicaLog replicaLog,
-            int shard,
-            List<Listing> listings,
-            Map<String, Long> earlierStablePositions) {
-        this.runtime = runtime;
-        this.topology = topology;
-        this.localVoter = localVoter;
-        this.replicas = replicas;
-        this.replicaLog = replicaLog;
+    CopyPage(CopyContext context, int shard, List<Listing> listings, Map<String, Long> earlierStablePositions) {
+        runtime = context.runtime();
+        topology = context.topology();
+        localVoter = context.localVoter();
+        replicas = context.replicas();
+        replicaLog = context.replicaLog();
         this.listings = listings;
         Comparator<ByteString> keyOrder = ByteString.unsignedLexicographicalComparator();
         nextKey = listings.stream()
@@ -241,6 +239,17 @@ final class CopyPage {
         this.acceptsLostRows = acceptsLostRows;
     }
 
+    /** Copies only the logs, and leaves the rows to a backfill. */
+    void deferRows() {
+        defersRows = true;
+    }
+
+    /** Makes this a page of a learner's pass, which records in {@code cursors} what the cutover must list again. */
+    void startPass(ListingCursors cursors) {
+        passCursors = cursors;
+        groups.remove(ShardRecords.SYSTEM_GROUP_ID);
+    }
+
     boolean awaitsLostRows() {
         return !acceptsLostRows && groups.values().stream().anyMatch(group -> group.isLost && lacksRows(group));
     }
@@ -252,23 +261,33 @@ final class CopyPage {
 
     /** Loads and pins the replicas, and runs {@code onLoaded} unless the page has been released by then. */
     void loadReplicas(Runnable onLoaded) {
-        loadingCount = groups.size() + 1;
-        Runnable finishLoad = () -> {
-            if (--loadingCount == 0 && !isReleased) {
-                onLoaded.run();
+        replicas.withReplicas(List.copyOf(groups.keySet()), loaded -> {
+            if (isReleased) {
+                return;
             }
-        };
-        groups.forEach((groupId, group) -> replicas.withReplica(groupId, replica -> {
-            if (!isReleased) {
+            for (Replica replica : loaded) {
+                Group group = Objects.requireNonNull(groups.get(replica.getGroupId()));
                 replica.addPin();
                 group.replica = replica;
                 if (replica.checksForks()) {
+                    discardOtherHistory(group);
                     group.ignoreOtherHistories();
                 }
             }
-            finishLoad.run();
-        }));
-        finishLoad.run();
+            onLoaded.run();
+        });
+    }
+
+    /** A learner must not bring back the side of a fork that its site's voter has left. */
+    private void discardOtherHistory(Group group) {
+        Replica replica = group.getReplica();
+        for (int index = 0; index < listings.size() && passCursors != null; index++) {
+            if (listings.get(index).source().getSite() == topology.getSite()
+                    && HistoryPoints.areInConflict(
+                            HistoryPoints.createPoint(group.headers[index]), replica.createHistoryPoint())) {
+                replicaLog.logRecord(replica, GroupRecord.newBuilder().setReset(Skip.getDefaultInstance()));
+            }
+        }
     }
 
     void releaseReplicas() {
@@ -288,10 +307,10 @@ final class CopyPage {
         return Objects.requireNonNull(groups.get(groupId)).getReplica();
     }
 
-    /** Returns the history id of the commit position that the source of the group's latest pull has listed. */
-    long getPulledHistoryId(String groupId) {
+    /** Returns the state that the source of the group's latest pull has listed. */
+    GroupState getPulledState(String groupId) {
         Group group = Objects.requireNonNull(groups.get(groupId));
-        return HistoryPoints.createPoint(group.headers[group.pulledIndex]).getHistoryId();
+        return group.headers[group.pulledIndex].getState();
     }
 
     /** Called if the group's latest pull has shown a fork that the headers did not. The rows may then exist only on the other side. */
@@ -317,7 +336,7 @@ final class CopyPage {
             if (mustGiveUpRows(group)) {
                 skipLostEntries(group);
             }
-            int index = chooseSource(group);
+            int index = isDeferred(group) ? chooseLogSource(group) : chooseSource(group);
             if (index != NO_SOURCE && (index == chosenIndex || pulled.isEmpty())) {
                 chosenIndex = index;
                 group.pulledIndex = index;
@@ -326,8 +345,9 @@ final class CopyPage {
                         .setGroupId(replica.getGroupId())
                         .setCommitPosition(replica.getCommitPosition())
                         .setLogEnd(replica.getLogEnd())
-                        .setHasRows(replica.hasRows())
-                        .setRequestsRows(mustHoldRows(group) && !replica.hasRejectedRows());
+                        // A learner may install rows before the records arrive, and a skip must drop them.
+                        .setHasRows(replica.hasRows() || passCursors != null)
+                        .setRequestsRows(mustHoldRows(group) && !isDeferred(group) && !replica.hasRejectedRows());
                 if (replica.checksForks()) {
                     pulledGroup.setHistoryId(replica.createHistoryPoint().getHistoryId());
                 }
@@ -401,6 +421,55 @@ final class CopyPage {
         });
     }
 
+    /**
+     * Returns whether the group's rows are left to a backfill. The map's own rows must be here before any map can end the join. Rows
+     * that are behind are not dropped for a skip while no source has better ones, since a recovery may need them.
+     */
+    private boolean isDeferred(Group group) {
+        Replica replica = group.getReplica();
+        boolean mayHaveLastRows = replica.hasRows()
+                && replica.getCommitPosition() > 0
+                && lacksRows(group)
+                && group.findRows(group.getStablePosition()) == NO_SOURCE;
+        return defersRows && !mayHaveLastRows && !ShardRecords.isSystemGroup(replica.getGroupId());
+    }
+
+    /** Copies the higher logs that have no entry to pull, and returns the source of the next other one, or {@link #NO_SOURCE}. */
+    private int chooseLogSource(Group group) {
+        Replica replica = group.getReplica();
+        int index = findHigherLog(group);
+        while (index != NO_SOURCE
+                && group.headers[index].getLastPosition()
+                        <= Math.max(replica.getCommitPosition(), group.headers[index].getStablePosition())) {
+            copyHeader(group, group.headers[index]);
+            index = findHigherLog(group);
+        }
+        // The source of a pull may have trimmed the next entries by then, and the skip would drop the rows. The feed
+        // has them.
+        boolean followsFeed = passCursors != null
+                && (replica.hasRows() || replica.isFetchingRows())
+                && replica.getCommitPosition() >= Math.max(1, group.getStablePosition());
+        return followsFeed ? NO_SOURCE : index;
+    }
+
+    /** Logs what a {@link CopyStream} would send for {@code header}. Most groups are idle, and so cost their sources only a listing. */
+    private void copyHeader(Group group, GroupHeader header) {
+        Replica replica = group.getReplica();
+        long commitPosition = Math.max(replica.getCommitPosition(), header.getStablePosition());
+        GroupRecord.Builder record = GroupRecord.newBuilder().setPromisedBallot(ReplicaCodec.getPromisedBallot(header));
+        if (commitPosition > replica.getCommitPosition()) {
+            record.setDropsRows(replica.hasRows() && replica.getCommitPosition() > 0)
+                    .setSkip(Skip.newBuilder().setPosition(commitPosition).setState(header.getState()))
+                    .setStartsBackfill(mustHoldRows(group));
+        }
+        if (isLogHigher(
+                header,
+                Ballots.createMark(replica.getAcceptedBallot(), Math.max(replica.getLastPosition(), commitPosition)))) {
+            record.getCopiedTailBuilder().setBallot(header.getAcceptedBallot()).setFirstPosition(commitPosition + 1);
+        }
+        replicaLog.logRecord(replica, record);
+    }
+
     /** Rows come first: entries that follow them can be applied, while a skip would discard them. */
     private int chooseSource(Group group) {
         if (!lacksRows(group)) {
@@ -456,7 +525,7 @@ final class CopyPage {
 
     /** Once nothing is left to pull: returns false if some group still lacks rows, which only a later listing can show. */
     boolean canFinish() {
-        return groups.values().stream().allMatch(group -> group.isFallback || !lacksRows(group));
+        return groups.values().stream().allMatch(group -> group.isFallback || !lacksRows(group) || isDeferred(group));
     }
 
     Map<String, Long> collectStablePositions() {
@@ -467,6 +536,9 @@ final class CopyPage {
 
     /** Raises the promises, and lists each group to the peers that are not known to hold its log. */
     void finishGroups(ChangeLog changeLog) {
+        if (passCursors != null) {
+            passCursors.recordPage(listings);
+        }
         for (Group group : groups.values()) {
             Replica replica = group.getReplica();
             completeReplica(group, replica);
@@ -479,7 +551,19 @@ final class CopyPage {
                     heldSites |= SiteSets.of(site);
                 }
             }
-            if (replica.getLastPosition() > 0 && SiteSets.countSites(heldSites) < topology.getSiteCount()) {
+            boolean mayBeMissed =
+                    replica.getLastPosition() > 0 && SiteSets.countSites(heldSites) < topology.getSiteCount();
+            boolean isBehind = findHigherLog(group) != NO_SOURCE;
+            if (passCursors != null) {
+                if (mayBeMissed || isBehind || replica.getStablePosition() < group.getStablePosition()) {
+                    passCursors.addUnresolvedGroup(replica.getGroupId());
+                }
+            } else if (defersRows
+                    && (isBehind || (lacksRows(group) && !group.isFallback && !replica.isBackfilling()))) {
+                throw new InvariantViolationError(
+                        "A join ends without a listed log or its rows: groupId=%s, commitPosition=%d, hasRows=%s"
+                                .formatted(replica.getGroupId(), replica.getCommitPosition(), replica.hasRows()));
+            } else if (mayBeMissed) {
                 // Peers compare only batches with records against a restarted disk, and their cursors will name this
                 // one.
                 replicaLog.logRecord(replica, GroupRecord.newBuilder());
@@ -501,8 +585,14 @@ final class CopyPage {
             log.logPromiseIfHigher(
                     replica, localVoter.createBallot(replica.getAcceptedBallot().getRound() + 1, 0));
         }
-        if (group.getStablePosition() > replica.getStablePosition()) {
+        if (replica.limitTrimming(group.getStablePosition()) > replica.getStablePosition()) {
             log.logRecord(replica, GroupRecord.newBuilder().setStablePosition(group.getStablePosition()));
+        }
+        if (lacksRows(group) && isDeferred(group)) {
+            if (!replica.isBackfilling()) {
+                log.logRecord(replica, GroupRecord.newBuilder().setStartsBackfill(true));
+            }
+            replicas.indexOverdueWork(replica);
         }
         // In a resync, a group that lacks rows gets them by an ordinary snapshot, once a source has caught up.
         if (lacksRows(group) && group.isLost) {

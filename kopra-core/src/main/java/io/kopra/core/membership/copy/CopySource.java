@@ -1,5 +1,6 @@
 package io.kopra.core.membership.copy;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.Member;
@@ -23,6 +24,7 @@ import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.HeaderPage;
 import io.kopra.core.proto.ListHeaders;
 import io.kopra.core.proto.ListedHeader;
+import io.kopra.core.proto.ListingCursor;
 import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.PullGroups;
 import io.kopra.core.proto.PulledGroup;
@@ -38,6 +40,7 @@ import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.runtime.RequestIds;
+import io.kopra.core.transfer.InboundStreams;
 import io.kopra.core.wire.TransferChunk;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -64,7 +67,8 @@ public final class CopySource {
     /** A large read may find only small entries, and no other read runs beside it. */
     private static final int LARGE_READ_BYTES = 1 << 20;
 
-    private record StreamKey(int memberId, int shard) {}
+    /** A member has one stream of logs for each shard, whose {@code rowsRequestId} is 0. */
+    private record StreamKey(int memberId, int shard, long rowsRequestId) {}
 
     private record ChunkKey(long streamId, int chunkIndex) {}
 
@@ -110,25 +114,26 @@ public final class CopySource {
     private final Map<StreamKey, OpenStream> streams = new LinkedHashMap<>();
     private final HeaderCheckpoints checkpoints;
     private final ResyncSummaries summaries;
+    private final CommitFeeds feeds;
+    private final ShardCleaner cleaner;
+    private final long runId;
 
     public CopySource(
-            NodeRuntime runtime,
-            Topology topology,
-            BatchWriter batches,
-            ReplicaCache replicas,
-            ReplicaLog replicaLog,
-            ShardTerms terms,
-            MembershipSender sender,
+            CopyContext context,
+            ShardCleaner cleaner,
             ReplyQueue replies,
             LongSupplier maxLeaseNanos,
             Supplier<FallbackState> fallbackState) {
-        this.runtime = runtime;
-        this.topology = topology;
-        this.batches = batches;
-        this.replicas = replicas;
-        this.replicaLog = replicaLog;
-        this.terms = terms;
-        this.sender = sender;
+        runtime = context.runtime();
+        topology = context.topology();
+        batches = context.batches();
+        replicas = context.replicas();
+        replicaLog = context.replicaLog();
+        terms = context.localVoter().terms();
+        sender = context.sender();
+        runId = context.localVoter().runId();
+        feeds = new CommitFeeds(runtime, topology, replicaLog, sender, replies);
+        this.cleaner = cleaner;
         this.replies = replies;
         this.maxLeaseNanos = maxLeaseNanos;
         this.fallbackState = fallbackState;
@@ -146,10 +151,41 @@ public final class CopySource {
         summaries.handleRequest(memberId, scope);
     }
 
-    public void handleRequest(Member joiner, CopyRequest request) {
+    public void handleRequest(Member member, CopyRequest request) {
+        if (request.hasRowsGeneration()) {
+            pullGroups(
+                    new StreamKey(member.getMemberId(), request.getShard(), request.getRequestId()),
+                    removeUnservedGroups(request));
+        } else if (!request.hasPullCommits()) {
+            handleLogRequest(member, request);
+        } else if (topology.isDiskVerified()
+                && ShardRecords.getSourceId(getShard(request), member.getSite()) == topology.getMemberId()) {
+            feeds.handleRequest(member.getMemberId(), request);
+        }
+    }
+
+    /** The stream then ends at once, and its receiver asks another source. */
+    private CopyRequest removeUnservedGroups(CopyRequest request) {
+        Shard shard = getShard(request);
+        boolean hasRows = topology.isDiskVerified()
+                && ShardRecords.getGeneration(shard) == request.getRowsGeneration()
+                && ShardRecords.streamRowSourceIds(shard).anyMatch(memberId -> memberId == topology.getMemberId());
+        CopyRequest.Builder served = request.toBuilder();
+        served.getPullGroupsBuilder()
+                .clearGroups()
+                .addAllGroups(Iterables.filter(
+                        request.getPullGroups().getGroupsList(),
+                        group -> hasRows && !topology.getGenerationGate().blocksGroup(group.getGroupId())));
+        return served.build();
+    }
+
+    private void handleLogRequest(Member joiner, CopyRequest request) {
+        ResyncScope scope = request.hasResyncScope()
+                ? request.getResyncScope()
+                : ResyncScope.newBuilder().setRunId(request.getCheckpointId()).build();
         if (!isSourceFor(joiner, request)
                 || checkpoints.deferUnlessStored(
-                        request.getResyncScope(), getShard(request).getEpoch(), () -> handleRequest(joiner, request))) {
+                        scope, getShard(request).getEpoch(), () -> handleRequest(joiner, request))) {
             return;
         }
         if (request.hasListHeaders()) {
@@ -157,7 +193,7 @@ public final class CopySource {
         } else if (request.getPullGroups().getGroupsList().stream().anyMatch(PulledGroup::hasChosenState)) {
             checkTails(joiner, request.toBuilder());
         } else {
-            pullGroups(new StreamKey(joiner.getMemberId(), request.getShard()), request);
+            pullGroups(new StreamKey(joiner.getMemberId(), request.getShard(), 0), request);
         }
     }
 
@@ -195,9 +231,11 @@ public final class CopySource {
     private boolean isSourceFor(Member joiner, CopyRequest request) {
         Shard shard = getShard(request);
         boolean isJoinCurrent =
-                ShardRecords.getJoinEpoch(shard, joiner.getSite(), joiner.getMemberId()) == request.getJoinEpoch();
+                ShardRecords.getJoinEpoch(shard, joiner.getSite(), joiner.getMemberId()) == request.getJoinEpoch()
+                        && (request.getJoinEpoch() != 0 || ShardRecords.isLearner(shard, joiner.getMemberId()));
         return (request.hasResyncScope() || (isJoinCurrent && topology.isDiskVerified()))
                 && shard.getEpoch() >= request.getMinEpoch()
+                && cleaner.isUsable(request.getShard())
                 && ShardRecords.streamCopySourceIds(shard).anyMatch(memberId -> memberId == topology.getMemberId());
     }
 
@@ -210,35 +248,61 @@ public final class CopySource {
         ScopeIndex index = request.hasResyncScope()
                 ? checkpoints.findScopeIndex(request.getResyncScope(), request.getShard(), request.getShard() + 1)
                 : null;
-        runtime.queryStore(snapshot -> readHeaders(snapshot, request, index), page -> {
-            if (!isSourceFor(joiner, request)) {
-                return;
-            }
-            boolean isDurable = true;
-            for (ListedHeader.Builder listed : page.getHeadersBuilderList()) {
-                Replica cached = replicas.findReplica(listed.getGroupId());
-                if (cached != null) {
-                    listed.setHeader(ReplicaCodec.createHeader(cached, 0));
-                    isDurable &= replicaLog.isDurable(cached);
-                }
-            }
-            if (request.getShard() == ShardRecords.computeSystemShard(topology.getShardMap())) {
-                page.setFallbackState(fallbackState.get());
-            }
-            CopyReply.Builder reply = createReply(request)
-                    .setHeaderPage(page.setMaxLeaseNanos(maxLeaseNanos.getAsLong())
-                            .setIsDiskVerified(isDiskVerified)
-                            .setTerms(terms.getTable()));
-            if (isDurable) {
-                sendReply(joiner.getMemberId(), reply);
-            } else {
-                batches.runAfterLazySync(() -> sendReply(joiner.getMemberId(), reply));
-            }
-        });
+        // Each later change of a group is stored with a higher sequence.
+        ListingCursor cursor = ListingCursor.newBuilder()
+                .setRunId(runId)
+                .setSequence(batches.getWrittenSequence())
+                .build();
+        BiPredicate<ByteString, GroupHeader> filter = createFilter(request);
+        runtime.queryStore(
+                snapshot -> readHeaders(snapshot, request, filter, index).setCursor(cursor), page -> {
+                    if (!isSourceFor(joiner, request)) {
+                        return;
+                    }
+                    boolean isDurable = true;
+                    for (ListedHeader.Builder listed : page.getHeadersBuilderList()) {
+                        Replica cached = replicas.findReplica(listed.getGroupId());
+                        if (cached != null) {
+                            listed.setHeader(ReplicaCodec.createHeader(cached, 0));
+                            isDurable &= replicaLog.isDurable(cached);
+                        }
+                    }
+                    if (request.getShard() == ShardRecords.computeSystemShard(topology.getShardMap())) {
+                        page.setFallbackState(fallbackState.get());
+                    }
+                    CopyReply.Builder reply = createReply(request)
+                            .setHeaderPage(page.setMaxLeaseNanos(maxLeaseNanos.getAsLong())
+                                    .setIsDiskVerified(isDiskVerified)
+                                    .setTerms(terms.getTable()));
+                    if (isDurable) {
+                        sendReply(joiner.getMemberId(), reply);
+                    } else {
+                        batches.runAfterLazySync(() -> sendReply(joiner.getMemberId(), reply));
+                    }
+                });
+    }
+
+    private BiPredicate<ByteString, GroupHeader> createFilter(CopyRequest request) {
+        ListHeaders list = request.getListHeaders();
+        if (request.hasResyncScope()) {
+            return (_, header) -> ResyncSummaries.isInScope(header, request.getResyncScope());
+        } else if (list.getCursor().getRunId() != runId) {
+            return (_, _) -> true;
+        }
+        ResyncScope scope = ResyncScope.newBuilder()
+                .setCursor(list.getCursor().getSequence())
+                .build();
+        Set<Integer> hashes = new HashSet<>(list.getGroupHashesList());
+        // A learner leaves the system group to its cutover.
+        hashes.add(StoreKeys.computeHash(ShardRecords.SYSTEM_GROUP_ID));
+        return (key, header) -> ResyncSummaries.isInScope(header, scope) || hashes.contains(StoreKeys.parseHash(key));
     }
 
     private static HeaderPage.Builder readHeaders(
-            StoreSnapshot snapshot, CopyRequest request, @Nullable ScopeIndex index) {
+            StoreSnapshot snapshot,
+            CopyRequest request,
+            BiPredicate<ByteString, GroupHeader> filter,
+            @Nullable ScopeIndex index) {
         ListHeaders list = request.getListHeaders();
         HeaderPage.Builder page = HeaderPage.newBuilder();
         BiPredicate<ByteString, ByteString> visitor = (key, value) -> {
@@ -247,7 +311,7 @@ public final class CopySource {
                 return false;
             }
             GroupHeader header = StoredMessages.parseMessage(GroupHeader.parser(), value);
-            if (!request.hasResyncScope() || ResyncSummaries.isInScope(header, request.getResyncScope())) {
+            if (filter.test(key, header)) {
                 page.addHeadersBuilder().setGroupId(StoreKeys.parseGroupId(key)).setHeader(header);
             }
             return true;
@@ -268,6 +332,12 @@ public final class CopySource {
     private void pullGroups(StreamKey key, CopyRequest request) {
         PullGroups pull = request.getPullGroups();
         OpenStream stream = streams.get(key);
+        if (pull.getIsCancelled()) {
+            if (stream != null && stream.requestId == request.getRequestId()) {
+                closeStream(key, stream);
+            }
+            return;
+        }
         if (stream != null && RequestIds.supersedesId(request.getRequestId(), stream.requestId)) {
             closeStream(key, stream);
             stream = null;
@@ -362,7 +432,7 @@ public final class CopySource {
         boolean isLargeRead = stream.records.needsLargeRead();
         int maxBytes = isLargeRead
                 ? LARGE_READ_BYTES
-                : Math.min(request.getPullGroups().getMaxBytes(), ShardCopier.MAX_CHUNK_BYTES);
+                : Math.min(request.getPullGroups().getMaxBytes(), InboundStreams.MAX_CHUNK_BYTES);
         replies.submitRequest(
                 key.memberId(),
                 new ReplyQueue.Request(
@@ -412,8 +482,18 @@ public final class CopySource {
         readChunk(key, stream, request);
     }
 
-    /** Closes the streams whose receiver has stopped asking. Called once per tick. */
+    /** Frees the link of a member that has restarted from the chunks of its earlier process. */
+    public void closeStreams(int memberId) {
+        for (StreamKey key : List.copyOf(streams.keySet())) {
+            if (key.memberId() == memberId) {
+                closeStream(key, Objects.requireNonNull(streams.get(key)));
+            }
+        }
+    }
+
+    /** Closes the streams and feeds whose receiver has stopped asking. Called once per tick. */
     public void expireStreams() {
+        feeds.expireFeeds();
         long cutoffNanos = runtime.getNowNanos()
                 - STREAM_TIMEOUT_LEASES * runtime.intervals().leaseNanos();
         for (StreamKey key : List.copyOf(streams.keySet())) {
@@ -424,7 +504,7 @@ public final class CopySource {
         }
     }
 
-    private static CopyReply.Builder createReply(CopyRequest request) {
+    static CopyReply.Builder createReply(CopyRequest request) {
         return CopyReply.newBuilder().setShard(request.getShard()).setRequestId(request.getRequestId());
     }
 

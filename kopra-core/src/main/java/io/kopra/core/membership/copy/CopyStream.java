@@ -2,7 +2,6 @@ package io.kopra.core.membership.copy;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
-import io.kopra.core.catchup.SnapshotChunks;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.HistoryChain;
@@ -14,9 +13,11 @@ import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.PulledGroup;
+import io.kopra.core.proto.RowRange;
 import io.kopra.core.proto.Skip;
 import io.kopra.core.replica.ReplicaCodec;
 import io.kopra.core.replica.ReplicaImage;
+import io.kopra.core.transfer.RowChunks;
 import io.kopra.core.wire.TransferChunk;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,9 @@ final class CopyStream implements AutoCloseable {
     private int groupIndex;
     private boolean needsLargeRead;
     private @Nullable GroupCursor cursor;
+    // Of the current group, in a stream of rows only.
+    private @Nullable ReplicaImage rowsImage;
+    private ByteString rangeStartKey = ByteString.EMPTY;
 
     /** {@code imageLoader} returns a group's image as of {@code snapshot}, and may block. */
     CopyStream(StoreSnapshot snapshot, List<PulledGroup> groups, Function<String, ReplicaImage> imageLoader) {
@@ -55,9 +59,14 @@ final class CopyStream implements AutoCloseable {
      */
     Optional<CopyChunk.Builder> readChunk(int maxBytes, boolean isLargeRead) {
         List<GroupRecord> records = new ArrayList<>();
+        CopyChunk.Builder chunk = CopyChunk.newBuilder();
         needsLargeRead = false;
         for (int byteCount = 0; byteCount < maxBytes && groupIndex < groups.size(); ) {
             PulledGroup group = groups.get(groupIndex);
+            if (group.getMinRowsPosition() > 0) {
+                byteCount += addRowRange(group, maxBytes - byteCount, records, chunk);
+                continue;
+            }
             if (cursor == null) {
                 cursor = new GroupCursor(group, imageLoader.apply(group.getGroupId()));
             }
@@ -79,10 +88,31 @@ final class CopyStream implements AutoCloseable {
             return Optional.empty();
         }
         ByteString encoded = TransferChunk.encodeFrame(records);
-        return Optional.of(CopyChunk.newBuilder()
-                .setRecords(encoded)
+        return Optional.of(chunk.setRecords(encoded)
                 .setChecksum(TransferChunk.computeChecksum(encoded))
                 .setIsLast(groupIndex == groups.size()));
+    }
+
+    /** Adds the next rows of a group whose receiver asks for no log, unless they are missing or behind. Returns their size. */
+    private int addRowRange(PulledGroup group, int maxBytes, List<GroupRecord> records, CopyChunk.Builder chunk) {
+        ReplicaImage image = rowsImage == null ? imageLoader.apply(group.getGroupId()) : rowsImage;
+        GroupHeader header = image.getHeader();
+        if (header.getLacksRows() || header.getCommitPosition() < group.getMinRowsPosition()) {
+            groupIndex++;
+            return 0;
+        }
+        ByteString startKey = rowsImage == null ? group.getStartKey() : rangeStartKey;
+        RowChunks.Rows rows = RowChunks.readRows(image.getRows(snapshot), startKey, maxBytes);
+        records.add(RowChunks.createRecord(group.getGroupId(), rows.effects()));
+        chunk.addRowRanges(RowRange.newBuilder()
+                .setPosition(header.getCommitPosition())
+                .setState(header.getState())
+                .setStartKey(startKey)
+                .setNextKey(rows.nextKey()));
+        rangeStartKey = rows.nextKey();
+        rowsImage = rangeStartKey.isEmpty() ? null : image;
+        groupIndex += rangeStartKey.isEmpty() ? 1 : 0;
+        return records.getLast().getSerializedSize() + header.getState().getSerializedSize();
     }
 
     @Override
@@ -181,7 +211,7 @@ final class CopyStream implements AutoCloseable {
 
         /** Returns whether these were the last rows. */
         private boolean addRows(GroupRecord.Builder record, ByteString startKey, int maxBytes) {
-            SnapshotChunks.Rows rows = SnapshotChunks.readRows(image.getRows(snapshot), startKey, maxBytes);
+            RowChunks.Rows rows = RowChunks.readRows(image.getRows(snapshot), startKey, maxBytes);
             record.addSnapshotEffects(rows.effects());
             nextRowKey = rows.nextKey();
             if (nextRowKey.isEmpty() && !isAtBasePosition) {

@@ -1,11 +1,13 @@
 package io.kopra.core.membership.copy;
 
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
+import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.ChangeListKind;
@@ -17,8 +19,14 @@ import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Deletes the data of shards whose copy to another node has ended, and the change lists of removed members. */
+/**
+ * Deletes the data of shards whose copy to another node has ended, a learner's copy of an earlier shard generation, and the change
+ * lists of removed members.
+ */
 public final class ShardCleaner {
     private final NodeRuntime runtime;
     private final Topology topology;
@@ -29,6 +37,11 @@ public final class ShardCleaner {
     private final BitSet occupiedShards = new BitSet();
 
     private final BitSet releasedShards = new BitSet();
+    /** Durable. By shard, the generation of the data that this node has as a learner. A later one may have lost its commits. */
+    private final Map<Integer, Long> learnedGenerations;
+
+    private boolean hasScannedStore;
+    private boolean hasUsableShardsChanged;
     private int removedMemberCount;
 
     public ShardCleaner(
@@ -41,12 +54,17 @@ public final class ShardCleaner {
         this.topology = topology;
         this.batches = batches;
         this.replicaLog = replicaLog;
+        try (StoreSnapshot snapshot = runtime.environment().storage().acquireSnapshot()) {
+            learnedGenerations = StoreKeys.readShardValues(snapshot, StoreKeys.LEARNED_GENERATIONS);
+        }
+        learnedGenerations.keySet().forEach(occupiedShards::set);
         recovered.dirtyReplicas().forEach(replica -> occupiedShards.set(replica.getShard()));
         reviewShards();
         BitSet otherShards = (BitSet) occupiedShards.clone();
         otherShards.flip(0, topology.getShardMap().getShardsCount());
         runtime.queryStore(snapshot -> findOccupiedShards(snapshot, otherShards), shards -> {
             occupiedShards.or(shards);
+            hasScannedStore = true;
             reviewShards();
         });
     }
@@ -74,8 +92,11 @@ public final class ShardCleaner {
         Member member = ShardRecords.findMemberById(shardMap, topology.getMemberId());
         boolean keepsRecoveredData = member != null && member.getKeepsRecoveredData();
         for (int shard = 0; shard < shardMap.getShardsCount(); shard++) {
-            boolean isStored =
-                    ShardRecords.isStoredBy(shardMap.getShards(shard), topology.getSite(), topology.getMemberId());
+            Shard record = shardMap.getShards(shard);
+            updateLearnedGeneration(shard, record);
+            boolean isStored = (ShardRecords.isKeptBy(record, topology.getSite(), topology.getMemberId())
+                            || ShardRecords.isLearner(record, topology.getMemberId()))
+                    && isUsable(shard);
             if (isStored) {
                 occupiedShards.set(shard);
             }
@@ -89,6 +110,49 @@ public final class ShardCleaner {
                 deleteChangeLists(kind, shardMap);
             }
         }
+    }
+
+    /** Returns whether a copy may continue from this node's data of {@code shard}. Otherwise that is about to be deleted. */
+    boolean isUsable(int shard) {
+        Shard record = topology.getShardMap().getShards(shard);
+        Long generation = learnedGenerations.get(shard);
+        return ShardRecords.isLearner(record, topology.getMemberId())
+                ? Objects.equals(generation, ShardRecords.getGeneration(record))
+                : generation == null;
+    }
+
+    /** A learner starts with no data. Its copy becomes an ordinary one with a join in its generation, or as a source of a recovery. */
+    private void updateLearnedGeneration(int shard, Shard record) {
+        int memberId = topology.getMemberId();
+        Long generation = learnedGenerations.get(shard);
+        if (generation != null
+                && (!occupiedShards.get(shard)
+                        || record.getRecoverySourceIdsList().contains(memberId)
+                        || (generation == ShardRecords.getGeneration(record)
+                                && record.getMemberIds(topology.getSite()) == memberId))) {
+            saveLearnedGeneration(shard, null);
+        } else if (generation != null && ShardRecords.getSourceId(record, topology.getSite()) == memberId) {
+            throw new InvariantViolationError(
+                    "A source has only a learner's copy: shard=%d, learnedGeneration=%d".formatted(shard, generation));
+        }
+        if (ShardRecords.isLearner(record, memberId) && hasScannedStore && !occupiedShards.get(shard)) {
+            saveLearnedGeneration(shard, ShardRecords.getGeneration(record));
+        }
+    }
+
+    private void saveLearnedGeneration(int shard, @Nullable Long generation) {
+        learnedGenerations.compute(shard, (_, _) -> generation);
+        batches.saveMetadata(
+                StoreKeys.createShardValueKey(StoreKeys.LEARNED_GENERATIONS, shard),
+                generation == null ? null : StoreKeys.encodeLong(generation));
+        hasUsableShardsChanged = true;
+    }
+
+    /** Returns whether {@link #isUsable} may have another result than at the previous call. */
+    public boolean pollUsableShardsChanged() {
+        boolean hasChanged = hasUsableShardsChanged;
+        hasUsableShardsChanged = false;
+        return hasChanged;
     }
 
     /** The map lists its members by ascending id, so the ids between two of them have been removed. */
@@ -115,6 +179,9 @@ public final class ShardCleaner {
             releasedShards.andNot(droppedShards);
             occupiedShards.andNot(droppedShards);
             runtime.events().countEvents(EventCounts.Event.DROPPED_SHARDS, droppedShards.cardinality());
+            if (!droppedShards.isEmpty()) {
+                reviewShards();
+            }
         }
     }
 }

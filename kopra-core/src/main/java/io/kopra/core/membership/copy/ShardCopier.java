@@ -1,39 +1,32 @@
 package io.kopra.core.membership.copy;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import com.google.common.collect.Maps;
+import io.kopra.api.proto.Backfill;
 import io.kopra.api.proto.Member;
-import io.kopra.core.catchup.BulkPacer;
+import io.kopra.api.proto.Shard;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.clock.ConfirmedCountdown;
-import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
-import io.kopra.core.coordinator.ChangeLog;
-import io.kopra.core.environment.Lane;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.CopyReply;
-import io.kopra.core.proto.CopyRequest;
-import io.kopra.core.proto.MembershipMessage;
-import io.kopra.core.proto.PullGroups;
+import io.kopra.core.proto.MemberReport;
 import io.kopra.core.replica.BatchWriter;
-import io.kopra.core.replica.LocalVoter;
-import io.kopra.core.replica.ReplicaCache;
-import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.replica.StoreKeys;
-import io.kopra.core.runtime.ByteBudget;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the shards that this node is joining, a bounded number at a time, and records each copy that is complete. During
+ * Copies the shards that this node is learning or joining, a bounded number at a time, and records each copy that is complete. During
  * a {@link Resync} it copies the shards of that instead.
  */
 public final class ShardCopier {
@@ -43,11 +36,6 @@ public final class ShardCopier {
     private static final int MAX_RESYNC_COPIES = 512;
 
     private static final int MAX_PAGE_GROUPS = 512;
-    private static final int MIN_CHUNK_BYTES = 128;
-    static final int MAX_CHUNK_BYTES = 256 << 10;
-
-    /** A link drops frames when 16 MiB are queued, and large live entries share the bulk lane. */
-    private static final long MAX_BYTES_PER_SOURCE = 12 << 20;
 
     /**
      * A shard whose data is here, and that waits for its change lists to be stored and for older leases to end.
@@ -59,16 +47,14 @@ public final class ShardCopier {
 
     private final NodeRuntime runtime;
     private final Topology topology;
-    private final LocalVoter localVoter;
     private final BatchWriter batches;
-    private final ReplicaCache replicas;
-    private final ReplicaLog replicaLog;
     private final ShardTerms terms;
+    private final CopyContext context;
     private final ClusterClocks clocks;
-    private final MembershipSender sender;
-    private final ChangeLog changeLog;
-    private final BulkPacer pacer;
-    private final ChunkReceiver.Budgets chunkBudgets;
+    private final ShardCleaner cleaner;
+    /** A learner is kept until the copy of its cutover has ended. */
+    private final Map<Integer, ShardLearner> learners = new TreeMap<>();
+
     private final ArrayDeque<ShardCopy> waitingCopies = new ArrayDeque<>();
     private final Map<Integer, ShardCopy> copies = new TreeMap<>();
     private final Map<Integer, FinishedCopy> finishedCopies = new TreeMap<>();
@@ -77,34 +63,16 @@ public final class ShardCopier {
     private final Map<Integer, Long> copiedJoinEpochs = new TreeMap<>();
 
     private final Set<Integer> silentSourceIds = new HashSet<>();
-    private final Multiset<Integer> streamSourceIds = HashMultiset.create();
 
     public ShardCopier(
-            NodeRuntime runtime,
-            Topology topology,
-            LocalVoter localVoter,
-            BatchWriter batches,
-            ReplicaCache replicas,
-            ReplicaLog replicaLog,
-            ShardTerms terms,
-            ClusterClocks clocks,
-            MembershipSender sender,
-            ChangeLog changeLog,
-            BulkPacer pacer,
-            Map<Integer, Long> recoveredJoinEpochs) {
-        this.runtime = runtime;
-        this.topology = topology;
-        this.localVoter = localVoter;
-        this.batches = batches;
-        this.replicas = replicas;
-        this.replicaLog = replicaLog;
-        this.terms = terms;
+            CopyContext context, ClusterClocks clocks, ShardCleaner cleaner, Map<Integer, Long> recoveredJoinEpochs) {
+        this.context = context;
         this.clocks = clocks;
-        this.sender = sender;
-        this.changeLog = changeLog;
-        this.pacer = pacer;
-        long transferBytes = runtime.settings().capacity().getTransferBytes();
-        chunkBudgets = new ChunkReceiver.Budgets(new ByteBudget(transferBytes), new ByteBudget(transferBytes / 2));
+        this.cleaner = cleaner;
+        runtime = context.runtime();
+        topology = context.topology();
+        batches = context.batches();
+        terms = context.localVoter().terms();
         copiedJoinEpochs.putAll(recoveredJoinEpochs);
     }
 
@@ -113,8 +81,64 @@ public final class ShardCopier {
         return copiedJoinEpochs;
     }
 
+    /** Adds the steps of moves and rebuilds that this node has completed. */
+    public void fillReport(MemberReport.Builder report) {
+        report.putAllCopiedJoinEpochs(copiedJoinEpochs)
+                .addAllLearnedShards(
+                        Maps.filterValues(learners, ShardLearner::isReady).keySet());
+        for (int shard = 0; shard < topology.getShardMap().getShardsCount(); shard++) {
+            Shard record = context.getRecord(shard);
+            Backfill backfill = ShardRecords.findBackfill(record, topology.getSite());
+            long joinEpoch =
+                    backfill != null && ShardRecords.getVoterId(record, topology.getSite()) == topology.getMemberId()
+                            ? backfill.getJoinEpoch()
+                            : copiedJoinEpochs.getOrDefault(shard, 0L);
+            if (joinEpoch != 0 && context.replicaLog().getBackfills().isComplete(shard)) {
+                report.putBackfilledJoinEpochs(shard, joinEpoch);
+            }
+        }
+    }
+
+    private void reviewLearner(int shard) {
+        Shard record = context.getRecord(shard);
+        boolean isLearning = ShardRecords.isLearner(record, topology.getMemberId()) && cleaner.isUsable(shard);
+        ShardLearner learner = learners.get(shard);
+        if (learner != null && (!learner.hasCurrentGeneration() || (!isLearning && getJoinEpoch(shard) == 0))) {
+            removeLearner(shard);
+            removeCopy(shard);
+        }
+        if (isLearning) {
+            learners.computeIfAbsent(
+                    shard,
+                    _ -> new ShardLearner(context, shard, () -> {
+                        ShardCopy copy = copies.get(shard);
+                        return copy != null && copy.isPulling();
+                    }));
+        }
+        context.rowFetcher().setLearning(shard, isLearning);
+    }
+
+    private void removeLearner(int shard) {
+        ShardLearner learner = learners.remove(shard);
+        if (learner != null) {
+            learner.getFollower().closeFollower();
+        }
+    }
+
+    @Nullable
+    ShardLearner findLearner(int shard) {
+        return learners.get(shard);
+    }
+
+    void finishPass(int shard) {
+        Objects.requireNonNull(learners.get(shard)).finishPass();
+        copies.remove(shard);
+    }
+
     /** Cancels the copies that the current map does not call for, and queues the new ones. */
     public void reviewJoins() {
+        waitingCopies.clear();
+        IntStream.range(0, topology.getShardMap().getShardsCount()).forEach(this::reviewLearner);
 
         copies.entrySet().removeIf(copy -> {
             boolean isObsolete = copy.getValue().getJoinEpoch() != getJoinEpoch(copy.getKey());
@@ -126,31 +150,20 @@ public final class ShardCopier {
         copies.values().forEach(ShardCopy::reviewEpoch);
         finishedCopies.entrySet().removeIf(copy -> copy.getValue().joinEpoch() != getJoinEpoch(copy.getKey()));
         copiedJoinEpochs.entrySet().removeIf(copy -> copy.getValue() != getJoinEpoch(copy.getKey()));
-        waitingCopies.clear();
         for (int shard = 0; shard < topology.getShardMap().getShardsCount(); shard++) {
             if (getJoinEpoch(shard) != 0
                     && !copies.containsKey(shard)
                     && !finishedCopies.containsKey(shard)
-                    && !copiedJoinEpochs.containsKey(shard)) {
-                waitingCopies.add(new ShardCopy(
-                        runtime,
-                        topology,
-                        localVoter,
-                        batches,
-                        replicas,
-                        replicaLog,
-                        terms,
-                        this,
-                        shard,
-                        getJoinEpoch(shard),
-                        null));
+                    && !copiedJoinEpochs.containsKey(shard)
+                    && cleaner.isUsable(shard)) {
+                waitingCopies.add(new ShardCopy(context, this, shard, getJoinEpoch(shard), null));
             }
         }
+        startCopies();
     }
 
     void queueResync(int shard, Resync resync) {
-        waitingCopies.add(new ShardCopy(
-                runtime, topology, localVoter, batches, replicas, replicaLog, terms, this, shard, 0, resync));
+        waitingCopies.add(new ShardCopy(context, this, shard, 0, resync));
         startCopies();
     }
 
@@ -169,10 +182,20 @@ public final class ShardCopier {
     public void advanceCopies() {
         List.copyOf(copies.values()).forEach(ShardCopy::retryStep);
         startCopies();
+        new TreeMap<>(learners).forEach((shard, learner) -> {
+            if (getJoinEpoch(shard) == 0
+                    && copies.size() < MAX_COPIES
+                    && !copies.containsKey(shard)
+                    && learner.tryStartPass()) {
+                waitingCopies.add(new ShardCopy(context, this, shard, 0, null));
+                startCopies();
+            }
+            learner.getFollower().runTick();
+        });
         finishedCopies.forEach((shard, copy) -> {
             if (copy.leaseWait() != null
                     && copy.leaseWait().measureLeftNanos() == 0
-                    && changeLog.isSettledThrough(copy.listedSequence())) {
+                    && context.changeLog().isSettledThrough(copy.listedSequence())) {
                 saveCopiedShard(shard, copy.joinEpoch());
             }
         });
@@ -195,8 +218,13 @@ public final class ShardCopier {
     public void handleReply(Member source, CopyReply reply) {
         silentSourceIds.remove(source.getMemberId());
         ShardCopy copy = copies.get(reply.getShard());
-        if (copy != null) {
+        ShardLearner learner = learners.get(reply.getShard());
+        if (reply.hasHeaderPage() && copy != null) {
             copy.handleReply(source, reply);
+        } else if (reply.hasCommitPage() && learner != null) {
+            learner.getFollower().handlePage(reply.getRequestId(), reply.getCommitPage());
+        } else {
+            context.rowFetcher().getStreams().handleReply(reply);
         }
     }
 
@@ -206,6 +234,7 @@ public final class ShardCopier {
      */
     void finishCopy(int shard, long joinEpoch, long maxLeaseNanos) {
         copies.remove(shard);
+        removeLearner(shard);
         terms.renewHeldTerms(shard);
         // A member whose shard returns has forgotten its ballots of term 0, and could repeat one. In that term it would
         // also continue only its own rounds, so each group of the former member would need an election.
@@ -243,29 +272,6 @@ public final class ShardCopier {
         return Math.clamp(runtime.settings().capacity().maxCachedGroups() / (2 * copies.size()), 2, MAX_PAGE_GROUPS);
     }
 
-    /** Gives {@code request} one copy's share of the bytes in flight, in at least two chunks. */
-    PullGroups.Builder limitRequest(int sourceId, PullGroups.Builder request) {
-        long totalBytes = Math.min(
-                MAX_BYTES_PER_SOURCE * streamSourceIds.elementSet().size(),
-                runtime.settings().capacity().maxBufferedBytes() / 8);
-        long budgetBytes = Math.min(totalBytes / copies.size(), MAX_BYTES_PER_SOURCE / streamSourceIds.count(sourceId));
-        int chunkBytes = Math.clamp(budgetBytes / 2, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
-        return request.setMaxBytes(chunkBytes).setWindow((int) Math.max(2, budgetBytes / chunkBytes));
-    }
-
-    /** Returns the source of each open stream. The copies maintain it. */
-    Multiset<Integer> getStreamSourceIds() {
-        return streamSourceIds;
-    }
-
-    ChunkReceiver.Budgets getChunkBudgets() {
-        return chunkBudgets;
-    }
-
-    BulkPacer getPacer() {
-        return pacer;
-    }
-
     /** Pages stop waiting for a source that has let a listing time out, until it answers again. */
     void recordSilentSource(int memberId) {
         silentSourceIds.add(memberId);
@@ -273,22 +279,5 @@ public final class ShardCopier {
 
     boolean isSilentSource(int memberId) {
         return silentSourceIds.contains(memberId);
-    }
-
-    boolean isUnreachable(int memberId) {
-        Peer peer = topology.findPeer(memberId);
-        return topology.findMember(memberId) == null || (peer != null && peer.isSilent());
-    }
-
-    long createRequestId() {
-        return runtime.requestIds().allocateId();
-    }
-
-    ChangeLog getChangeLog() {
-        return changeLog;
-    }
-
-    void sendRequest(int memberId, CopyRequest.Builder request) {
-        sender.sendMessage(memberId, Lane.BULK, MembershipMessage.newBuilder().setCopyRequest(request));
     }
 }

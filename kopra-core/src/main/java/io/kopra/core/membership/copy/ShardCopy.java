@@ -7,28 +7,30 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
+import io.kopra.core.proto.CopyChunk;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
 import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.HeaderPage;
 import io.kopra.core.proto.ListHeaders;
-import io.kopra.core.proto.PullGroups;
 import io.kopra.core.proto.PulledGroup;
 import io.kopra.core.proto.ResyncScope;
-import io.kopra.core.replica.BatchWriter;
-import io.kopra.core.replica.LocalVoter;
-import io.kopra.core.replica.ReplicaCache;
-import io.kopra.core.replica.ReplicaLog;
-import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.replica.StoreKeys;
-import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.transfer.InboundStreams;
+import io.kopra.core.transfer.RowReplay;
 import io.kopra.core.wire.TransferChunk;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The copy of one shard to this node, a page at a time. The receiver sets the pace. */
@@ -38,16 +40,13 @@ final class ShardCopy {
 
     private final NodeRuntime runtime;
     private final Topology topology;
-    private final LocalVoter localVoter;
-    private final BatchWriter batches;
-    private final ReplicaCache replicas;
-    private final ReplicaLog replicaLog;
-    private final ShardTerms terms;
+    private final CopyContext context;
+    private final InboundStreams streams;
     private final ShardCopier copier;
     private final int shard;
+    /** 0 in a resync, and in the pass of a learner. */
     private final long joinEpoch;
 
-    /** Null in a join. */
     private final @Nullable Resync resync;
 
     private final Map<Integer, CopyPage.Listing> listingsByMemberId = new TreeMap<>();
@@ -69,33 +68,18 @@ final class ShardCopy {
     private @Nullable CopyPage page;
 
     /** Present while chunks are expected. */
-    private @Nullable ChunkReceiver receiver;
+    private InboundStreams.@Nullable Stream stream;
 
-    private int sourceId;
     private int pullCount;
 
     /** The step that waits for the disk, or for the next tick. */
     private @Nullable Runnable deferredStep;
 
-    ShardCopy(
-            NodeRuntime runtime,
-            Topology topology,
-            LocalVoter localVoter,
-            BatchWriter batches,
-            ReplicaCache replicas,
-            ReplicaLog replicaLog,
-            ShardTerms terms,
-            ShardCopier copier,
-            int shard,
-            long joinEpoch,
-            @Nullable Resync resync) {
-        this.runtime = runtime;
-        this.topology = topology;
-        this.localVoter = localVoter;
-        this.batches = batches;
-        this.replicas = replicas;
-        this.replicaLog = replicaLog;
-        this.terms = terms;
+    ShardCopy(CopyContext context, ShardCopier copier, int shard, long joinEpoch, @Nullable Resync resync) {
+        this.context = context;
+        runtime = context.runtime();
+        topology = context.topology();
+        streams = context.rowFetcher().getStreams();
         this.copier = copier;
         this.shard = shard;
         this.joinEpoch = joinEpoch;
@@ -123,11 +107,18 @@ final class ShardCopy {
     }
 
     private void closeStream() {
-        if (receiver != null) {
-            receiver.closeReceiver();
-            receiver = null;
-            copier.getStreamSourceIds().remove(sourceId);
+        if (stream != null) {
+            stream.closeStream();
+            stream = null;
         }
+    }
+
+    boolean isPulling() {
+        return stream != null;
+    }
+
+    boolean isPass() {
+        return joinEpoch == 0 && resync == null;
     }
 
     void startPage() {
@@ -135,7 +126,7 @@ final class ShardCopy {
         if (deferIfBacklogged(this::startPage)) {
             return;
         }
-        requestId = copier.createRequestId();
+        requestId = runtime.requestIds().allocateId();
         recoveryEpoch = getRecoveryEpoch();
         listingsByMemberId.clear();
         completeSites = 0;
@@ -163,11 +154,17 @@ final class ShardCopy {
 
     private void requestListings() {
         sentNanos = runtime.getNowNanos();
-        ListHeaders.Builder list =
-                ListHeaders.newBuilder().setStartKey(startKey).setLimit(copier.getPageGroupCount());
-        listUnansweredSources()
-                .forEach(memberId ->
-                        copier.sendRequest(memberId, createRequest(memberId).setListHeaders(list)));
+        ShardLearner learner = copier.findLearner(shard);
+        for (int memberId : listUnansweredSources()) {
+            CopyRequest.Builder request = createRequest(memberId);
+            ListHeaders.Builder list =
+                    request.getListHeadersBuilder().setStartKey(startKey).setLimit(copier.getPageGroupCount());
+            if (learner != null) {
+                learner.getCursors().limitListing(memberId, list);
+                request.setCheckpointId(isPass() ? learner.getCheckpointId() : 0);
+            }
+            context.sendRequest(memberId, request);
+        }
     }
 
     /** A former voter that rejoins after a cancelled move holds its site's votes, so its own listing counts too. */
@@ -194,12 +191,8 @@ final class ShardCopy {
             HeaderPage headers = reply.getHeaderPage().toBuilder().clearTerms().build();
             listingsByMemberId.putIfAbsent(source.getMemberId(), new CopyPage.Listing(source, isVoter, headers));
             maxLeaseNanos = Math.max(maxLeaseNanos, reply.getHeaderPage().getMaxLeaseNanos());
-            terms.mergeTerms(reply.getHeaderPage().getTerms());
+            context.localVoter().terms().mergeTerms(reply.getHeaderPage().getTerms());
             comparePageIfListed(false);
-        } else if (reply.hasChunk() && receiver != null) {
-            receiver.handleChunk(reply.getChunk());
-        } else if (reply.hasProgress() && receiver != null && !receiver.tryHandleProgress(reply.getProgress())) {
-            restartPage();
         }
     }
 
@@ -229,23 +222,28 @@ final class ShardCopy {
                         CopyPage.Listing::source,
                         Comparator.comparingLong(this::rankSource).thenComparingInt(this::getRoundTripMicros)))
                 .toList();
-        CopyPage listedPage = new CopyPage(
-                runtime,
-                topology,
-                localVoter,
-                replicas,
-                replicaLog,
-                shard,
-                listings,
-                canDeclareRowsLost ? earlierStablePositions : Map.of());
+        CopyPage listedPage =
+                new CopyPage(context, shard, listings, canDeclareRowsLost ? earlierStablePositions : Map.of());
         if (resync != null) {
             listedPage.allowMissingRows();
             if (canDeclareRowsLost) {
                 listedPage.keepLastRows(resync.isForced());
             }
+        } else if (recoveryEpoch == 0) {
+            listedPage.deferRows();
         }
         page = listedPage;
-        listedPage.loadReplicas(() -> continuePage(listedPage));
+        Runnable loadPage = () -> listedPage.loadReplicas(() -> continuePage(listedPage));
+        ShardLearner learner = copier.findLearner(shard);
+        if (isPass()) {
+            listedPage.startPass(Objects.requireNonNull(learner).getCursors());
+        }
+        // Entries that the listings show as trimmed may still be in the feed.
+        if (learner != null && SiteSets.contains(completeSites, topology.getSite())) {
+            learner.getFollower().runAfterDrain(loadPage);
+        } else {
+            loadPage.run();
+        }
     }
 
     /** A join prefers its own site, and then the source with the fewest streams, since each has a link of its own. */
@@ -253,7 +251,7 @@ final class ShardCopy {
         if (resync != null || source.getSite() == topology.getSite()) {
             return -1;
         }
-        return copier.getStreamSourceIds().count(source.getMemberId());
+        return streams.countStreams(source.getMemberId());
     }
 
     /** A former voter that resyncs has no peers in the shard, and so no measurements. */
@@ -285,27 +283,26 @@ final class ShardCopy {
             resync.recordLostRows(shard, current.awaitsLostRows());
         }
         if (next != null && ++pullCount <= MAX_PULLS_PER_PAGE) {
-            requestId = copier.createRequestId();
-            sourceId = next.source().getMemberId();
-            receiver = new ChunkReceiver(
-                    runtime,
-                    batches,
-                    copier.getChunkBudgets(),
-                    next.groups(),
-                    new PullListener(current, next.groups()));
-            copier.getStreamSourceIds().add(sourceId);
-            receiver.requestChunks();
+            int sourceId = next.source().getMemberId();
+            stream = streams.openStream(
+                    sourceId, createRequest(sourceId), next.groups(), new PullListener(current, next.groups()));
         } else if (next != null || !current.canFinish()) {
             earlierStablePositions =
                     canDeclareRowsLost(listUnansweredSources()) ? current.collectStablePositions() : Map.of();
+            ShardLearner learner = copier.findLearner(shard);
+            if (learner != null) {
+                learner.getCursors().clearCursors();
+            }
             restartPage();
         } else {
-            current.finishGroups(copier.getChangeLog());
+            current.finishGroups(context.changeLog());
             releasePage();
             earlierStablePositions = Map.of();
             startKey = current.getNextKey();
             if (!startKey.isEmpty()) {
                 startPage();
+            } else if (isPass()) {
+                copier.finishPass(shard);
             } else if (resync == null) {
                 copier.finishCopy(shard, joinEpoch, maxLeaseNanos);
             } else {
@@ -315,35 +312,30 @@ final class ShardCopy {
         }
     }
 
-    private final class PullListener implements ChunkReceiver.Listener {
+    private final class PullListener implements InboundStreams.Listener {
         private final CopyPage pulledPage;
-        private final EntryReplay replay;
+        private final Map<String, Long> basePositionsByGroupId = new HashMap<>();
+        /** The groups that have received rows at their {@code base_position}, with that position. */
+        private final ArrayDeque<Map.Entry<String, Long>> pendingReplays = new ArrayDeque<>();
 
         PullListener(CopyPage pulledPage, List<PulledGroup> groups) {
             this.pulledPage = pulledPage;
-            replay = new EntryReplay(
-                    runtime, batches, replicaLog, copier.getChunkBudgets().decoded(), pulledPage, groups);
+            groups.stream()
+                    .filter(PulledGroup::hasBasePosition)
+                    .forEach(group -> basePositionsByGroupId.put(group.getGroupId(), group.getBasePosition()));
         }
 
         @Override
-        public void sendRequest(PullGroups.Builder request) {
-            copier.sendRequest(sourceId, createRequest(sourceId).setPullGroups(copier.limitRequest(sourceId, request)));
-        }
-
-        @Override
-        public void applyChunk(TransferChunk chunk) {
-            runtime.events().countEvents(EventCounts.Event.COPIED_BYTES, chunk.sizeBytes());
-            replicaLog.logTransfer(chunk, pulledPage::getReplica);
-            chunk.records().stream()
-                    .filter(GroupRecord::hasMark)
-                    .forEach(record -> pulledPage.ignorePulledSource(record.getGroupId()));
-            replay.recordChunk(chunk);
-        }
-
-        /** A node that resyncs does not vote meanwhile, so it takes no tokens. */
-        @Override
-        public void awaitBandwidth(int byteCount, Runnable action) {
-            copier.getPacer().acquireBytes(resync == null ? byteCount : 0, () -> runUnlessBacklogged(action));
+        public void applyChunk(CopyChunk chunk, TransferChunk records) {
+            context.replicaLog().logTransfer(records, pulledPage::getReplica);
+            for (GroupRecord record : records.records()) {
+                String groupId = record.getGroupId();
+                if (record.hasMark()) {
+                    pulledPage.ignorePulledSource(groupId);
+                } else if (record.getSnapshotEffectsCount() > 0 && basePositionsByGroupId.containsKey(groupId)) {
+                    pendingReplays.add(Map.entry(groupId, basePositionsByGroupId.remove(groupId)));
+                }
+            }
         }
 
         private void runUnlessBacklogged(Runnable action) {
@@ -353,17 +345,37 @@ final class ShardCopy {
         }
 
         @Override
-        public void finishStream() {
-            closeStream();
-            continueReplay();
+        public void finishStream(boolean isComplete) {
+            stream = null;
+            if (isComplete) {
+                continueReplay();
+            } else {
+                restartPage();
+            }
         }
 
         private void continueReplay() {
-            if (replay.isFinished()) {
+            Map.Entry<String, Long> rows = pendingReplays.poll();
+            if (rows == null) {
                 continuePage(pulledPage);
-            } else {
-                replay.replayNextEntries(() -> runUnlessBacklogged(this::continueReplay));
+                return;
             }
+            String groupId = rows.getKey();
+            NavigableMap<Long, GroupState> states =
+                    new TreeMap<>(Map.of(rows.getValue(), pulledPage.getPulledState(groupId)));
+            Consumer<Boolean> onFinished = isForked -> {
+                if (isForked) {
+                    pulledPage.ignorePulledSource(groupId);
+                }
+                runtime.timers().scheduleAfter(0, () -> runUnlessBacklogged(this::continueReplay));
+            };
+            new RowReplay(
+                            context.rowFetcher().getReplayResources(),
+                            pulledPage.getReplica(groupId),
+                            states,
+                            () -> !pulledPage.isReleased(),
+                            onFinished)
+                    .replayEntries();
         }
     }
 
@@ -378,15 +390,11 @@ final class ShardCopy {
         } else if (page == null && elapsedNanos >= intervals.getAcceptTimeoutNanos()) {
             requestListings();
             comparePageIfListed(true);
-        } else if (receiver != null && !receiver.tryRepeatRequest(!copier.isUnreachable(sourceId))) {
-            restartPage();
         }
     }
 
     private boolean deferIfBacklogged(Runnable step) {
-        // A resync uses the disk reserve, because the node takes no deletes before it has ended.
-        boolean isBacklogged =
-                batches.isBacklogged() || replicas.isBacklogged() || (resync == null && runtime.isDiskFull());
+        boolean isBacklogged = streams.isBacklogged();
         if (isBacklogged) {
             deferredStep = step;
         }

@@ -159,9 +159,10 @@ public final class Runs {
                         == null
                 && IntStream.range(0, next.getShardsCount())
                         .filter(shard ->
-                                ShardRecords.isStoredBy(previous.getShards(shard), own.getSite(), own.getMemberId()))
+                                ShardRecords.isKeptBy(previous.getShards(shard), own.getSite(), own.getMemberId()))
                         .allMatch(shard ->
                                 ShardRecords.getSourceId(next.getShards(shard), own.getSite()) != ShardRecords.NO_MEMBER
+                                        && ShardRecords.findBackfill(next.getShards(shard), own.getSite()) == null
                                         && !previous.getShards(shard).getIsRecovering()
                                         && !next.getShards(shard).getIsRecovering()
                                         && ShardRecords.getGeneration(next.getShards(shard))

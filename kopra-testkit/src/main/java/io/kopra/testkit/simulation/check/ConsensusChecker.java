@@ -563,12 +563,20 @@ final class ConsensusChecker {
     private int countRowHolders(Shard record) {
         int holderCount = 0;
         for (int site = 0; site < record.getMemberIdsCount(); site++) {
-            int memberId = ShardRecords.getSourceId(record, site);
-            // A lost disk is exempt until its successor votes.
-            boolean isExempt = memberId == ShardRecords.NO_MEMBER && ShardRecords.findJoin(record, site) != null;
-            holderCount += stablePosition == 0 || isExempt || getVoter(memberId).holdsRowsAt(stablePosition) ? 1 : 0;
+            holderCount += stablePosition == 0 || holdsStableRows(record, site) ? 1 : 0;
         }
         return holderCount;
+    }
+
+    /** Until a site's voter has its rows, a retained copy counts for it. A site that has lost a disk is exempt meanwhile. */
+    private boolean holdsStableRows(Shard record, int site) {
+        int sourceId = ShardRecords.getSourceId(record, site);
+        return sourceId == ShardRecords.NO_MEMBER
+                || getVoter(sourceId).holdsRowsAt(stablePosition)
+                || record.getRetainedMemberIdsList().stream()
+                        .anyMatch(
+                                id -> epochs.getSite(id) == site && getVoter(id).holdsRowsAt(stablePosition))
+                || (ShardRecords.findBackfill(record, site) != null && epochs.hasLostCopy(site));
     }
 
     /** Called before the member's batch {@code sequence} changes its replica. */

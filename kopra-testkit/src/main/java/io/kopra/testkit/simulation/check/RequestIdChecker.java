@@ -38,7 +38,6 @@ final class RequestIdChecker {
                 checkId(frame, "batch_id", accept.batchId());
             } else if (message instanceof ControlMessage(GroupMessage content)) {
                 checkId(frame, "query_id", content.getPositionQuery().getQueryId());
-                checkId(frame, "transfer_id", content.getSnapshotRequest().getTransferId());
             }
         }
     }

@@ -182,7 +182,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     private void adoptMap(int memberId, ShardMap shardMap, Predicate<ShardEpochs> shardFilter) {
         for (int shard = 0; shard < epochsByShard.size(); shard++) {
             ShardEpochs epochs = epochsByShard.get(shard);
-            epochs.addRecord(shardMap.getShards(shard));
+            epochs.addRecordOfMap(shardMap, shard);
             if (shardFilter.test(epochs)) {
                 epochs.recordAdoption(memberId, shardMap.getShards(shard).getEpoch());
             }

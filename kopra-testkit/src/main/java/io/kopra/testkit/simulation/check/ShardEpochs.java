@@ -3,6 +3,9 @@ package io.kopra.testkit.simulation.check;
 import static java.util.Objects.requireNonNull;
 
 import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.SiteSets;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +18,7 @@ import java.util.function.IntPredicate;
 /** The records that one shard has had, the one that each member has durably adopted, and its permitted losses. */
 final class ShardEpochs {
     private final NavigableMap<Long, Shard> recordsByEpoch = new TreeMap<>();
+    private final Map<Long, Long> mapVersionsByEpoch = new HashMap<>();
     private final Map<Integer, Shard> recordsByMemberId = new HashMap<>();
     /** For each record, the value of {@link #lossCount} when it was first seen. */
     private final Map<Shard, Integer> lossCountsByRecord = new HashMap<>();
@@ -23,6 +27,8 @@ final class ShardEpochs {
     private final IntPredicate isForced;
     private final Map<Integer, Integer> sitesByMemberId = new HashMap<>();
     private int lossCount;
+    private long latestMapVersion;
+    private int lostCopySites;
 
     /** {@code isForced} selects the members that are forced to start, and do not vote yet. */
     ShardEpochs(Shard firstRecord, IntPredicate isForced) {
@@ -37,12 +43,48 @@ final class ShardEpochs {
         for (int site = 0; site < record.getMemberIdsCount(); site++) {
             sitesByMemberId.put(record.getMemberIds(site), site);
         }
-        lossCountsByRecord.putIfAbsent(record, lossCount);
+        lossCountsByRecord.putIfAbsent(ShardRecords.clearTransfers(record), lossCount);
+    }
+
+    /** Like {@link #addRecord}. Learners and backfills change within an epoch, whose record is that of the latest map. */
+    void addRecordOfMap(ShardMap shardMap, int index) {
+        Shard record = shardMap.getShards(index);
+        shardMap.getMembersList().stream()
+                .filter(member -> ShardRecords.isLearner(record, member.getMemberId()))
+                .forEach(member -> sitesByMemberId.put(member.getMemberId(), member.getSite()));
+        if (shardMap.getVersion() > latestMapVersion) {
+            latestMapVersion = shardMap.getVersion();
+            updateLostCopies(shardMap, record);
+        }
+        long latestVersion = mapVersionsByEpoch.merge(record.getEpoch(), shardMap.getVersion(), Math::max);
+        if (latestVersion == shardMap.getVersion()
+                || !ShardRecords.clearTransfers(record)
+                        .equals(ShardRecords.clearTransfers(
+                                recordsByEpoch.getOrDefault(record.getEpoch(), Shard.getDefaultInstance())))) {
+            addRecord(record);
+        }
     }
 
     void recordAdoption(int memberId, long epoch) {
         recordsByMemberId.put(memberId, requireNonNull(recordsByEpoch.get(epoch)));
         wipedMemberIds.remove(memberId);
+    }
+
+    /** Returns whether a map has given up a disk of {@code site} that had the shard, since that site last had all its rows. */
+    boolean hasLostCopy(int site) {
+        return lossCount > 0 || SiteSets.contains(lostCopySites, site);
+    }
+
+    private void updateLostCopies(ShardMap shardMap, Shard record) {
+        Shard previous = getLatestRecord();
+        ShardRecords.streamRowSourceIds(previous)
+                .filter(memberId -> ShardRecords.isEvicted(shardMap, memberId))
+                .forEach(memberId -> lostCopySites |= SiteSets.of(getSite(memberId)));
+        for (int site = 0; site < record.getMemberIdsCount(); site++) {
+            if (ShardRecords.findJoin(record, site) == null && ShardRecords.findBackfill(record, site) == null) {
+                lostCopySites = SiteSets.remove(lostCopySites, site);
+            }
+        }
     }
 
     boolean isForced(int memberId) {
@@ -76,7 +118,9 @@ final class ShardEpochs {
 
     /** Returns the number of losses that had been permitted when the member's adopted epoch started. */
     int getEpochLossCount(int memberId) {
-        return lossCount == 0 ? 0 : lossCountsByRecord.getOrDefault(getAdoptedRecord(memberId), 0);
+        return lossCount == 0
+                ? 0
+                : lossCountsByRecord.getOrDefault(ShardRecords.clearTransfers(getAdoptedRecord(memberId)), 0);
     }
 
     Shard getAdoptedRecord(int memberId) {

@@ -112,7 +112,8 @@ public final class MembershipHistory {
                 .entrySet()
                 .removeIf(lost -> !unreplacedIds.contains(lost.getKey())
                         && getLatestMap().getShardsList().stream()
-                                .noneMatch(shard -> ShardRecords.findJoin(shard, lost.getValue()) != null));
+                                .noneMatch(shard -> ShardRecords.findJoin(shard, lost.getValue()) != null
+                                        || ShardRecords.findBackfill(shard, lost.getValue()) != null));
         Set<Integer> damagedSites = new HashSet<>(lostMemberSites.values());
         damagedSites.add(site);
         return damagedSites.size() <= getLatestMap().getSitesCount() / 2;

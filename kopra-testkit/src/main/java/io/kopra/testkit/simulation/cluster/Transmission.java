@@ -1,6 +1,8 @@
 package io.kopra.testkit.simulation.cluster;
 
+import com.google.common.collect.Iterables;
 import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.wire.ReplicaMessage;
 import java.util.List;
@@ -64,6 +66,22 @@ public final class Transmission {
         frame = frame.toBuilder()
                 .clearNodeMessages()
                 .addAllNodeMessages(keptMessages)
+                .build();
+    }
+
+    public List<MembershipMessage> listMembershipMessages() {
+        return frame.getNodeMessagesList().stream()
+                .filter(NodeMessage::hasMembership)
+                .map(NodeMessage::getMembership)
+                .toList();
+    }
+
+    public void dropMembershipMessages(Predicate<MembershipMessage> isDropped) {
+        frame = frame.toBuilder()
+                .clearNodeMessages()
+                .addAllNodeMessages(Iterables.filter(
+                        frame.getNodeMessagesList(),
+                        message -> !message.hasMembership() || !isDropped.test(message.getMembership())))
                 .build();
     }
 

@@ -1,6 +1,7 @@
 package io.kopra.testkit.simulation.fault;
 
 import io.kopra.core.proto.GroupMessage;
+import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
@@ -88,7 +89,7 @@ public final class Fault {
                 ReplicaMessage.Kind.ACCEPT,
                 ReplicaMessage.Kind.ACCEPTED,
                 ReplicaMessage.Kind.COMMITTED,
-                GroupMessage.KindCase.SNAPSHOT_REQUEST,
+                MembershipMessage.KindCase.COPY_REQUEST,
                 GroupMessage.KindCase.LEARN));
         awaitSender(kind, action);
     }
@@ -99,7 +100,10 @@ public final class Fault {
 
             @Override
             public void applyRule(Transmission transmission) {
-                if (!hasFired && transmission.containsGroupMessage(kind)) {
+                if (!hasFired
+                        && (transmission.containsGroupMessage(kind)
+                                || transmission.listMembershipMessages().stream()
+                                        .anyMatch(message -> kind.equals(message.getKindCase())))) {
                     hasFired = true;
                     reportNotice("strikes %s after %s".formatted(transmission.getSender(), kind));
                     scheduleAfter(0, () -> action.accept(transmission.getSender()));

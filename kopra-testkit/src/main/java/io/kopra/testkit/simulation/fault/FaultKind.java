@@ -53,6 +53,8 @@ public enum FaultKind {
     SHARD_RESET(MembershipFaults::resetShards),
     DAMAGED_LAST_FRAME(MembershipFaults::damageLastFrames),
     FAILURE_DURING_MOVE(MembershipFaults::failDuringMove),
+    STALLED_ROWS(MoveFaults::stallRows),
+    ROWLESS_CUTOVER(MoveFaults::failRowlessCutover),
     LOST_VOTE(MembershipFaults::loseVote),
     REPEATED_INCARNATION(RollbackFaults::repeatIncarnation),
     FULL_DISK(DiskFaults::fillDisks);

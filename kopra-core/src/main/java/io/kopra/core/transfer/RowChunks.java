@@ -1,5 +1,6 @@
-package io.kopra.core.catchup;
+package io.kopra.core.transfer;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.ExtensionRegistryLite;
@@ -8,21 +9,20 @@ import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.GroupRecord;
-import io.kopra.core.proto.SnapshotChunk;
+import io.kopra.core.proto.RowRange;
 import io.kopra.core.replica.RowView;
 import io.kopra.core.replica.StoreKeys;
-import io.kopra.core.wire.TransferChunk;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** The encoding of a snapshot chunk's rows: a delete of the chunk's key range, then a put of each row in key order. */
-public final class SnapshotChunks {
+/** The encoding of a chunk's rows: a delete of the chunk's key range, then a put of each row in key order. */
+public final class RowChunks {
+
     private static final Comparator<ByteString> KEY_ORDER = ByteString.unsignedLexicographicalComparator();
     static final int MUTATION_TAG = Effects.MUTATIONS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
-    private SnapshotChunks() {}
+    private RowChunks() {}
 
     /** Encoded {@code Effects} that replace the rows up to {@code nextKey}, which is empty at the end of the group. */
     public record Rows(ByteString effects, ByteString nextKey) {}
@@ -38,14 +38,7 @@ public final class SnapshotChunks {
         return new Rows(rangeDelete.concat(puts.getEffects()), puts.getNextKey());
     }
 
-    static SnapshotChunk.Builder encodeChunk(String groupId, SnapshotChunk.Builder chunk, Rows rows) {
-        ByteString frame = TransferChunk.encodeFrame(List.of(createRecord(groupId, rows.effects())));
-        return chunk.setRecords(frame)
-                .setChecksum(TransferChunk.computeChecksum(frame))
-                .setNextKey(rows.nextKey());
-    }
-
-    private static GroupRecord createRecord(String groupId, ByteString effects) {
+    public static GroupRecord createRecord(String groupId, ByteString effects) {
         return GroupRecord.newBuilder()
                 .setGroupId(groupId)
                 .addSnapshotEffects(effects)
@@ -53,21 +46,19 @@ public final class SnapshotChunks {
     }
 
     /**
-     * Returns null unless the records are intact and replace exactly the chunk's key range. A wrong next key would end the
+     * Returns whether each of {@code records} replaces exactly the key range of its {@code RowRange}. A wrong next key would end a
      * transfer early, and malformed effects in the WAL would stop the node at every start.
      */
-    static @Nullable TransferChunk decodeChunk(String groupId, SnapshotChunk chunk) {
-        if (chunk.getRecords().isEmpty() || chunk.getChecksum() != TransferChunk.computeChecksum(chunk.getRecords())) {
-            return null;
-        }
-        TransferChunk decoded = TransferChunk.decodeFrame(chunk.getRecords());
-        ByteString effects = decoded.records().stream()
-                .flatMap(record -> record.getSnapshotEffectsList().stream())
-                .findFirst()
-                .orElse(ByteString.EMPTY);
-        boolean isValid = decoded.records().equals(List.of(createRecord(groupId, effects)))
-                && replacesRange(effects, getRange(chunk.getStartKey(), chunk.getNextKey()));
-        return isValid ? decoded : null;
+    static boolean matchesRanges(List<GroupRecord> records, List<RowRange> ranges) {
+        return records.size() == ranges.size()
+                && Streams.zip(records.stream(), ranges.stream(), RowChunks::matchesRange)
+                        .allMatch(Boolean::booleanValue);
+    }
+
+    private static boolean matchesRange(GroupRecord record, RowRange range) {
+        ByteString effects = record.getSnapshotEffectsCount() == 0 ? ByteString.EMPTY : record.getSnapshotEffects(0);
+        return record.equals(createRecord(record.getGroupId(), effects))
+                && replacesRange(effects, getRange(range.getStartKey(), range.getNextKey()));
     }
 
     private static boolean replacesRange(ByteString effects, KeyRange range) {

@@ -1,4 +1,4 @@
-package io.kopra.core.catchup;
+package io.kopra.core.transfer;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
@@ -34,7 +34,7 @@ final class PutEncoder implements GroupRows.RowSink {
         }
         int rowBytes = measureField(keyBytes) + measureField(valueBytes);
         try {
-            output.writeUInt32NoTag(SnapshotChunks.MUTATION_TAG);
+            output.writeUInt32NoTag(RowChunks.MUTATION_TAG);
             output.writeUInt32NoTag(measureField(rowBytes));
             output.writeUInt32NoTag(PUT_TAG);
             output.writeUInt32NoTag(rowBytes);

@@ -1,4 +1,4 @@
-package io.kopra.core.catchup;
+package io.kopra.core.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,8 +9,9 @@ import io.kopra.api.KeyRanges;
 import io.kopra.api.Mutations;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
+import io.kopra.core.proto.CopyChunk;
 import io.kopra.core.proto.Effects;
-import io.kopra.core.proto.SnapshotChunk;
+import io.kopra.core.proto.RowRange;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.wire.TransferChunk;
 import java.lang.management.ManagementFactory;
@@ -22,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Fuzzes the decoder of snapshot chunks. */
+/** Fuzzes the checks of a chunk of rows. */
 @Timeout(60)
-class SnapshotChunksTest {
+class RowChunksTest {
     private static final String GROUP_ID = "group";
     private static final int SEED_COUNT = 20_000;
     private static final int MAX_ALLOCATED_BYTES = 256 << 10;
@@ -36,11 +37,9 @@ class SnapshotChunksTest {
         int refusalCount = 0;
         for (int seed = 1; seed <= SEED_COUNT; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
-            SnapshotChunk original = createChunk(random);
-            assertThat(SnapshotChunks.decodeChunk(GROUP_ID, original))
-                    .as("seed=%d", seed)
-                    .isNotNull();
-            SnapshotChunk decoded = decodeWithinMemoryLimit(corruptBytes(original.toByteString(), random), seed);
+            CopyChunk original = createChunk(random);
+            assertThat(decodeChunk(original.toByteString())).as("seed=%d", seed).isNotNull();
+            CopyChunk decoded = decodeWithinMemoryLimit(corruptBytes(original.toByteString(), random), seed);
             if (decoded == null) {
                 refusalCount++;
             } else {
@@ -55,16 +54,14 @@ class SnapshotChunksTest {
         int refusalCount = 0;
         for (int seed = 1; seed <= SEED_COUNT; seed++) {
             SplittableRandom random = new SplittableRandom(seed);
-            SnapshotChunk original = createChunk(random);
+            CopyChunk original = createChunk(random);
             ByteString effects = corruptBytes(
                     TransferChunk.decodeFrame(original.getRecords())
                             .records()
                             .getFirst()
                             .getSnapshotEffects(0),
                     random);
-            SnapshotChunk forged = SnapshotChunks.encodeChunk(
-                            GROUP_ID, original.toBuilder(), new SnapshotChunks.Rows(effects, original.getNextKey()))
-                    .build();
+            CopyChunk forged = encodeChunk(original.getRowRanges(0), effects);
             if (decodeWithinMemoryLimit(forged.toByteString(), seed) == null) {
                 refusalCount++;
                 continue;
@@ -74,8 +71,10 @@ class SnapshotChunksTest {
             assertThat(List.of(range.getStart(), range.getEnd()))
                     .as("seed=%d", seed)
                     .containsExactly(
-                            original.getStartKey(),
-                            original.getNextKey().isEmpty() ? StoreKeys.GROUP_END : original.getNextKey());
+                            original.getRowRanges(0).getStartKey(),
+                            original.getRowRanges(0).getNextKey().isEmpty()
+                                    ? StoreKeys.GROUP_END
+                                    : original.getRowRanges(0).getNextKey());
             assertThat(mutations.stream().skip(1))
                     .as("seed=%d", seed)
                     .allMatch(mutation -> mutation.hasPut()
@@ -86,43 +85,55 @@ class SnapshotChunksTest {
     }
 
     /** Returns null if the chunk is refused. Only the second of two runs is measured, since the first loads classes. */
-    private @Nullable SnapshotChunk decodeWithinMemoryLimit(ByteString bytes, int seed) {
+    private @Nullable CopyChunk decodeWithinMemoryLimit(ByteString bytes, int seed) {
         var _ = decodeChunk(bytes);
         long startBytes = threads.getCurrentThreadAllocatedBytes();
-        SnapshotChunk chunk = decodeChunk(bytes);
+        CopyChunk chunk = decodeChunk(bytes);
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
                 .as("seed=%d", seed)
                 .isLessThan(MAX_ALLOCATED_BYTES);
         return chunk;
     }
 
-    private static @Nullable SnapshotChunk decodeChunk(ByteString bytes) {
+    private static @Nullable CopyChunk decodeChunk(ByteString bytes) {
         try {
-            SnapshotChunk chunk = SnapshotChunk.parseFrom(bytes);
-            return SnapshotChunks.decodeChunk(GROUP_ID, chunk) == null ? null : chunk;
+            CopyChunk chunk = CopyChunk.parseFrom(bytes);
+            return ChunkReceiver.isIntact(chunk)
+                            && RowChunks.matchesRanges(
+                                    TransferChunk.decodeFrame(chunk.getRecords())
+                                            .records(),
+                                    chunk.getRowRangesList())
+                    ? chunk
+                    : null;
         } catch (InvalidProtocolBufferException _) {
             return null;
         }
     }
 
-    private static SnapshotChunk createChunk(SplittableRandom random) {
+    private static CopyChunk createChunk(SplittableRandom random) {
         int firstIndex = random.nextInt(100);
         int endIndex = firstIndex + random.nextInt(1, 20);
-        SnapshotChunk.Builder chunk = SnapshotChunk.newBuilder()
-                .setTransferId(random.nextLong())
+        RowRange.Builder range = RowRange.newBuilder()
                 .setPosition(random.nextInt(1_000))
                 .setStartKey(random.nextBoolean() ? ByteString.EMPTY : createKey(firstIndex))
                 .setNextKey(random.nextBoolean() ? ByteString.EMPTY : createKey(endIndex));
         List<Mutation> puts = IntStream.range(firstIndex, endIndex)
                 .mapToObj(index -> Mutations.createPut(createKey(index), createBytes(random.nextInt(20), random)))
                 .toList();
-        ByteString endKey = chunk.getNextKey().isEmpty() ? StoreKeys.GROUP_END : chunk.getNextKey();
+        ByteString endKey = range.getNextKey().isEmpty() ? StoreKeys.GROUP_END : range.getNextKey();
         Effects effects = Effects.newBuilder()
-                .addMutations(Mutations.createDeleteRange(KeyRanges.createRange(chunk.getStartKey(), endKey)))
+                .addMutations(Mutations.createDeleteRange(KeyRanges.createRange(range.getStartKey(), endKey)))
                 .addAllMutations(puts)
                 .build();
-        return SnapshotChunks.encodeChunk(
-                        GROUP_ID, chunk, new SnapshotChunks.Rows(effects.toByteString(), chunk.getNextKey()))
+        return encodeChunk(range.build(), effects.toByteString());
+    }
+
+    private static CopyChunk encodeChunk(RowRange range, ByteString effects) {
+        ByteString frame = TransferChunk.encodeFrame(List.of(RowChunks.createRecord(GROUP_ID, effects)));
+        return CopyChunk.newBuilder()
+                .setRecords(frame)
+                .setChecksum(TransferChunk.computeChecksum(frame))
+                .addRowRanges(range)
                 .build();
     }
 
@@ -139,8 +150,9 @@ class SnapshotChunksTest {
         return bytes;
     }
 
-    private static List<ByteString> listRowFields(SnapshotChunk chunk) {
-        return List.of(chunk.getStartKey(), chunk.getNextKey(), chunk.getRecords());
+    private static List<ByteString> listRowFields(CopyChunk chunk) {
+        return List.of(
+                chunk.getRowRanges(0).getStartKey(), chunk.getRowRanges(0).getNextKey(), chunk.getRecords());
     }
 
     private static int compareKeys(ByteString left, ByteString right) {

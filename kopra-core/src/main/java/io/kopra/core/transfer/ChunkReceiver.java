@@ -1,4 +1,4 @@
-package io.kopra.core.membership.copy;
+package io.kopra.core.transfer;
 
 import io.kopra.core.proto.CopyChunk;
 import io.kopra.core.proto.CopyProgress;
@@ -11,6 +11,7 @@ import io.kopra.core.wire.TransferChunk;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The receiving end of one {@link CopyStream}. It decodes the chunks on workers, and acknowledges them at the bulk rate. */
 final class ChunkReceiver {
@@ -29,12 +30,12 @@ final class ChunkReceiver {
     interface Listener {
         void sendRequest(PullGroups.Builder request);
 
-        void applyChunk(TransferChunk chunk);
+        void applyChunk(CopyChunk chunk, TransferChunk records);
 
         /** Runs {@code action} when the stream may go on after a chunk of {@code byteCount} bytes. */
         void awaitBandwidth(int byteCount, Runnable action);
 
-        void finishStream();
+        void endStream(boolean isComplete);
     }
 
     private final NodeRuntime runtime;
@@ -88,7 +89,7 @@ final class ChunkReceiver {
         if ((streamId != 0 && streamId != chunk.getStreamId())
                 || chunk.getChunkIndex() < nextIndex
                 || chunksByIndex.containsKey(chunk.getChunkIndex())
-                || chunk.getChecksum() != TransferChunk.computeChecksum(chunk.getRecords())) {
+                || !isIntact(chunk)) {
             return;
         }
         if (budgets.received().isExhausted()) {
@@ -103,6 +104,11 @@ final class ChunkReceiver {
                 chunk.getChunkIndex(),
                 new ReceivedChunk(chunk, budgets.received().chargeBytes(chunk.getSerializedSize())));
         decodeNextChunk();
+    }
+
+    static boolean isIntact(CopyChunk chunk) {
+        return !chunk.getRecords().isEmpty()
+                && chunk.getChecksum() == TransferChunk.computeChecksum(chunk.getRecords());
     }
 
     /** Asks for the chunks that are lost, or returns false if the source has closed the stream. */
@@ -129,17 +135,27 @@ final class ChunkReceiver {
         budgets.decoded()
                 .reserveBytes(
                         TransferChunk.measureRecords(chunk.getRecords()),
-                        reservation -> runtime.environment()
-                                .workers()
-                                .submitJob(() -> TransferChunk.decodeFrame(chunk.getRecords()), decoded -> {
-                                    received.reservation().releaseBytes();
-                                    batches.runAfterWrite(reservation::releaseBytes);
-                                    if (!isClosed) {
-                                        boolean isLast = chunk.getIsLast();
-                                        listener.applyChunk(decoded);
-                                        listener.awaitBandwidth(decoded.sizeBytes(), () -> finishChunk(isLast));
-                                    }
-                                }));
+                        reservation -> runtime.environment().workers().submitJob(() -> decodeChunk(chunk), decoded -> {
+                            received.reservation().releaseBytes();
+                            batches.runAfterWrite(reservation::releaseBytes);
+                            if (!isClosed) {
+                                decoded.ifPresentOrElse(
+                                        records -> applyChunk(chunk, records), () -> listener.endStream(false));
+                            }
+                        }));
+    }
+
+    /** Returns nothing if the chunk is invalid. Runs on a worker. */
+    private Optional<TransferChunk> decodeChunk(CopyChunk chunk) {
+        return Optional.of(TransferChunk.decodeFrame(chunk.getRecords()))
+                .filter(decoded -> groups.getFirst().getMinRowsPosition() == 0
+                        || RowChunks.matchesRanges(decoded.records(), chunk.getRowRangesList()));
+    }
+
+    private void applyChunk(CopyChunk chunk, TransferChunk records) {
+        boolean isLast = chunk.getIsLast();
+        listener.applyChunk(chunk, records);
+        listener.awaitBandwidth(records.sizeBytes(), () -> finishChunk(isLast));
     }
 
     /** The request acknowledges the chunk. After the last one, that closes the stream. */
@@ -149,7 +165,7 @@ final class ChunkReceiver {
         }
         requestChunks();
         if (isLast) {
-            listener.finishStream();
+            listener.endStream(true);
         } else {
             isApplying = false;
             decodeNextChunk();

@@ -1,0 +1,122 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
+import static io.kopra.testkit.simulation.ScriptedCluster.E;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.LostMembers;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.model.ShardRecords;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Rebuilds of the full site C, whose new member votes before it has rows. */
+class BackfillScenarioTest {
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+    private final MoveScript moves = new MoveScript(script);
+
+    @Test
+    void memberWithoutRowsVotesButNeitherReadsNorCountsTowardTheStablePosition() {
+        long position = script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        Runnable deliverRows = moves.dropRowRequests();
+        moves.rebuildVotes(C);
+        Runnable heal = script.isolateSites(D, E);
+
+        script.commitWrite(C);
+        script.runFor(2 * LEASE_NANOS);
+
+        assertThat(script.readCount(GROUP_ID, C)).isEqualTo(2);
+        assertThat(script.describeReplica(GROUP_ID, C).getHasRows()).isFalse();
+        assertThat(script.describeReplica(GROUP_ID, A).getStablePosition()).isEqualTo(position);
+        assertThat(ShardMaps.isConverged(moves.getLatestMap())).isFalse();
+        heal.run();
+        deliverRows.run();
+        moves.auditCluster();
+    }
+
+    @Test
+    void backfillUsesSeveralSourcesAndResumesAfterARestart() {
+        script.createGroups(ScriptedCluster.listGroupIds(39));
+        Runnable deliverRows = script.dropCopyMessages(
+                sent -> sent.isRowRequest() && sent.request().getShard() == moves.getShardIndex());
+        moves.rebuildVotes(C);
+        script.runFor(2 * LEASE_NANOS);
+        assertThat(script.getCounter(C, "installed_snapshots")).isStrictlyBetween(0L, 40L);
+
+        script.getMachine(C).cutPower().run();
+        script.runFor(10 * LEASE_NANOS);
+        assertThat(moves.getShard().getBackfillsList()).hasSize(1);
+        deliverRows.run();
+
+        moves.auditCluster();
+        assertThat(script.getCounter(C, "installed_snapshots")).isEqualTo(40);
+        assertThat(script.sentCopyMessages)
+                .filteredOn(sent -> sent.isRowChunk())
+                .extracting(sent -> sent.sender().getSite())
+                .containsOnly(A, B);
+    }
+
+    /** The third disk may only be unmounted, and has the last rows. */
+    @Test
+    void emptyNodeIsNotAdmittedWhileOnlyAMinorityHasAllRows() {
+        moves.dropRowRequests();
+        moves.rebuildVotes(B);
+        moves.rebuildVotes(C);
+        int memberId = script.getMachine(D).getData().getMemberId();
+
+        script.getMachine(D).getData().wipeDisks().run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(moves.getShard().getMemberIds(D)).isEqualTo(memberId);
+        assertThat(ShardRecords.listShardsLosingMajority(moves.getLatestMap(), Set.of(memberId)))
+                .containsExactly(moves.getShardIndex());
+    }
+
+    @Test
+    void recoveryEmptiesAGroupWhoseLastRowsAreLostDuringBackfills() {
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        Runnable deliverRows = moves.dropRowRequests();
+        moves.rebuildVotes(B);
+        moves.rebuildVotes(C);
+        script.commitWrite(A);
+        script.getMachine(A).getData().wipeDisks().run();
+        deliverRows.run();
+        script.runFor(3 * LEASE_NANOS);
+
+        moves.commitChange(MembershipChange.newBuilder()
+                .setDeclareLost(LostMembers.newBuilder().addMemberIds(1)));
+
+        moves.auditCluster();
+        assertThat(script.getCounter(A, "emptied_groups")).isOne();
+        script.commitWrite(C);
+    }
+
+    @Test
+    void nodeThatIsReplacedWhileDownKeepsItsRowsUntilTheBackfillEnds() {
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        Runnable deliverRows = moves.dropRowRequests();
+        Runnable restart = script.getMachine(C).killProcess();
+        script.runFor(6 * LEASE_NANOS);
+        moves.awaitVoter(moves.replaceNode(C));
+        script.runFor(10 * LEASE_NANOS);
+        restart.run();
+        script.runFor(10 * LEASE_NANOS);
+        List.of(A, B)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+
+        deliverRows.run();
+
+        moves.auditCluster();
+        assertThat(script.readCount(GROUP_ID, A)).isOne();
+    }
+}

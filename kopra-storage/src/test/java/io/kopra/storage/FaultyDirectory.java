@@ -1,5 +1,6 @@
 package io.kopra.storage;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static io.kopra.storage.wal.WalFile.BLOCK_BYTES;
 
 import io.kopra.storage.wal.WalDirectory;
@@ -22,6 +23,7 @@ public final class FaultyDirectory implements WalDirectory {
     private boolean failsNextSync;
     private boolean ignoresSyncs;
     private boolean isFull;
+private final AtomicLong readCount = new AtomicLong();
     private long capacityBytes = Long.MAX_VALUE;
 
     /** Lets {@code operationCount} modifying operations succeed, and fails the next one. */
@@ -29,7 +31,9 @@ public final class FaultyDirectory implements WalDirectory {
         operationsUntilFailure = operationCount;
     }
 
-    public synchronized void failNextSync() {
+    public long getReadCount() { return readCount.get(); }
+
+public synchronized void failNextSync() {
         failsNextSync = true;
     }
 
@@ -117,7 +121,7 @@ public final class FaultyDirectory implements WalDirectory {
 
         @Override
         public void readBlocks(long offset, ByteBuffer target) throws IOException {
-            checkAlignment(offset, target);
+            checkAlignment(offset, target); readCount.incrementAndGet();
             if (offset + target.remaining() > content.length) {
                 throw new EOFException("sizeBytes=" + content.length);
             }

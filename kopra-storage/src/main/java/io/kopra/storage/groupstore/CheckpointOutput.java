@@ -1,20 +1,50 @@
 package io.kopra.storage.groupstore;
 
-import java.util.Set;
-
+import java.util.EnumMap;
+import java.util.function.Function;
+import java.util.Map;
+import java.io.IOException;
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Objects;
 /**
  * Where the threads of one checkpoint write.
  *
- * @param deltaSegments for pages that will soon be garbage, so that their segments are cheap to clean
- * @param treeSegments for the trees of groups
- * @param logSegments for the trees of shard logs, so that cleaning moves neither entries with rows nor rows with entries
- * @param victimNumbers the segments that must lose all of their live pages
- * @param foldsEagerly whether to fold each group that has tombstones or a page in a victim, to drop all hidden rows
+ * @param foldsEagerly whether to fold each changed group that has tombstones or pointers, to free the rows that they hide
  */
-record CheckpointOutput(
-        SegmentWriter deltaSegments,
-        SegmentWriter treeSegments,
-        SegmentWriter logSegments,
-        Set<Integer> victimNumbers,
-        boolean foldsEagerly,
-        FoldBudget foldBudget) {}
+record CheckpointOutput(Map<Kind, SegmentWriter> writers, Victims victims, boolean foldsEagerly) {
+    /** The records of one kind become garbage at a similar age, so their segments are cheap to clean. */
+    enum Kind {
+        DELTAS,
+        TREES,
+        SHARD_LOGS,
+        VALUES,
+        /** In the order of their groups and keys, which is also the order in which the next sweep frees them. */
+        SWEPT_VALUES,
+        /** Tree pages that cleaning or the sweep has written. */
+MOVED_TREES, V1, V2, V3, V4, V5, V6, V7, V8 }
+
+    static CheckpointOutput createOutput(Function<Kind, SegmentWriter> writerFactory, Victims victims, boolean foldsEagerly) {
+        return new CheckpointOutput(new EnumMap<>(Maps.toMap(List.of(Kind.values()), writerFactory::apply)), victims, foldsEagerly);
+    }
+
+    SegmentWriter getWriter(Kind kind) {
+        return Objects.requireNonNull(writers.get(kind));
+    }
+
+    /** See {@link SegmentWriter#syncStep}. */
+    boolean syncStep() throws IOException {
+        for (SegmentWriter writer : writers.values()) {
+            if (writer.syncStep()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void finishSegments() throws IOException {
+        for (SegmentWriter writer : writers.values()) {
+            writer.finishSegment();
+        }
+    }
+}

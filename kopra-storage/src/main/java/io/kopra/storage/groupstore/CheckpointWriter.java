@@ -1,5 +1,10 @@
 package io.kopra.storage.groupstore;
 
+import com.google.common.collect.Lists;
+import java.util.Set;
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.nio.ByteBuffer;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,12 +19,14 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one frozen memtable, and the live pages of the victims, to new segments and an index batch. One thread does that
+ * Writes one frozen memtable, a step of the sweep, and the live records of the victims to new segments and an index batch. One thread does that
  * while it keeps ahead of the writes. Otherwise others join it, which mostly hides the latency of cold reads.
  */
 final class CheckpointWriter {
     private static final int GROUPS_PER_TASK = 32;
-    private static final int MIN_TASK_COUNT = 256;
+    private static final int MIN_TASK_COUNT = 16;
+/** The groups of one scan of the index. */
+private static final int GROUPS_PER_SWEEP_BATCH = 128;
     private static final int MAX_HELPER_COUNT = 7;
 
     /** Helpers join when the next memtable is fuller than the checkpoint is complete, by this fraction. */
@@ -32,7 +39,9 @@ final class CheckpointWriter {
         void runTask(GroupWriter writer) throws IOException;
     }
 
-    private final GroupStoreSettings settings;
+    private record GroupChange(GroupRoot previousRoot, GroupWriter.Update update) {}
+
+private final GroupStoreSettings settings;
     private final PageReader reader;
     private final RootIndex roots;
     private final Checkpoint previous;
@@ -44,7 +53,8 @@ final class CheckpointWriter {
     private final IndexStore.Batch batch;
 
     private final List<Task> tasks = new ArrayList<>();
-    private final AtomicInteger nextTaskIndex = new AtomicInteger();
+    private final Set<ByteBuffer> sweptGroupKeys = new HashSet<>();
+private final AtomicInteger nextTaskIndex = new AtomicInteger();
     private final Semaphore helperPermits = new Semaphore(MAX_HELPER_COUNT);
     private final Queue<PageWriter> pageWriters = new ConcurrentLinkedQueue<>();
     private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
@@ -76,14 +86,11 @@ final class CheckpointWriter {
      *
      * @param pauseAction spreads the work over time, so that it takes neither a whole core nor the disk from the commits
      */
-    void writeCheckpoint(Executor helperExecutor, Runnable pauseAction) throws IOException {
+    void writeCheckpoint(ErasureSweep.@Nullable Step sweepStep, Executor helperExecutor, Runnable pauseAction) throws IOException {
         planTasks();
-        runTasks(_ -> {
-            double fillFraction = (double) nextMemtable.getPublishedBytes() / settings.memtableBytes();
-            if (fillFraction < PACED_FILL_FRACTION * getProgress() + MAX_LAG_FRACTION / 2) {
-                if (output.deltaSegments().syncStep()
-                        || output.treeSegments().syncStep()
-                        || output.logSegments().syncStep()) {
+if (sweepStep != null) { sweepGroups(sweepStep, pauseAction); sweepStep.writePosition(batch); }
+runTasks(_ -> { double fillFraction = getFillFraction();
+if (fillFraction < PACED_FILL_FRACTION * getProgress() + MAX_LAG_FRACTION / 2) { if (output.syncStep()) {
                     pauseAction.run();
                 }
             } else if (fillFraction > getProgress() + MAX_LAG_FRACTION && helperPermits.tryAcquire()) {
@@ -99,12 +106,47 @@ final class CheckpointWriter {
             Throwables.throwIfUnchecked(failure);
             throw (IOException) failure;
         }
-        output.deltaSegments().finishSegment();
-        output.treeSegments().finishSegment();
-        output.logSegments().finishSegment();
-        LeakedPages.freeLeakedPages(reader, previous, output.victimNumbers());
-        reader.segments.prepareChanges(batch, output.victimNumbers());
-    }
+        output.finishSegments();
+Set<Integer> emptiedNumbers = new HashSet<>(output.victims().listEmptiedNumbers());
+if (sweepStep != null) { reader.segments.getLiveSegments().stream().filter(sweepStep::hasEmptied).forEach(segment -> emptiedNumbers.add(segment.number)); }
+LeakedPages.freeLeakedPages(reader, previous, emptiedNumbers);
+reader.segments.prepareChanges(batch, emptiedNumbers); }
+
+/** Precedes all tasks, which skip these groups. One thread does it, so that the values of consecutive groups are adjacent. */
+private void sweepGroups(ErasureSweep.Step step, Runnable pauseAction) throws IOException {
+PageReader sweepReader = reader.copyReader();
+GroupWriter writer = createWriter(sweepReader);
+do {
+ByteString firstGroupKey = GroupKey.extractGroupKey(step.position);
+List<GroupKey> groups = new ArrayList<>();
+previous.view().scanRange(IndexTable.GROUPS, new KeyRange(firstGroupKey.toByteArray(), RootIndex.END_KEY), false, (key, _) -> groups.add(new GroupKey(key.toByteArray())) && groups.size() <= GROUPS_PER_SWEEP_BATCH);
+// A larger group has enough reads of its own for a batch.
+sweepReader.readAhead(groups.stream().map(group -> roots.readRoot(group, previous, Access.UNCACHED)).filter(root -> root.tree() != null && root.tree().level() == 0).flatMap(root -> root.listTopPages().stream()).toList());
+if (groups.isEmpty() || !firstGroupKey.equals(ByteString.copyFrom(groups.getFirst().bytes()))) { step.position = getStartPosition(groups, 0); }
+for (int index = 0; index < Math.min(groups.size(), GROUPS_PER_SWEEP_BATCH) && step.remainingBytes > 0; index++) {
+GroupKey group = groups.get(index);
+SweepRange range = new SweepRange(step.position.substring(group.bytes().length).toByteArray(), step.remainingBytes);
+sweptGroupKeys.add(ByteBuffer.wrap(group.bytes()));
+writeGroup(planChange(group, memtable.findRows(group, memtable.getPublishedBytes()), writer), range);
+byte[] endKey = range.getEndKey();
+step.remainingBytes = range.getRemainingBytes();
+step.position = endKey == null ? getStartPosition(groups, index + 1) : getStartPosition(groups, index).concat(ByteString.copyFrom(endKey));
+if (getFillFraction() < PACED_FILL_FRACTION / 2 && output.syncStep()) { pauseAction.run(); }
+}
+} while (step.remainingBytes > 0 && !step.position.isEmpty());
+}
+
+private static ByteString getStartPosition(List<GroupKey> groups, int index) { return index == groups.size() ? ByteString.EMPTY : ByteString.copyFrom(groups.get(index).bytes()); }
+
+private boolean wasSwept(GroupKey group) { return !sweptGroupKeys.isEmpty() && sweptGroupKeys.contains(ByteBuffer.wrap(group.bytes())); }
+
+private double getFillFraction() { return (double) nextMemtable.getPublishedBytes() / settings.memtableBytes(); }
+
+private GroupWriter createWriter(PageReader threadReader) {
+PageWriter pageWriter = new PageWriter(threadReader, output, settings);
+pageWriters.add(pageWriter);
+return new GroupWriter(threadReader, pageWriter, settings, output);
+}
 
     /** Called once the checkpoint is published. */
     void evictFreedPages() {
@@ -138,27 +180,23 @@ final class CheckpointWriter {
     private void writeChangedGroups(FrozenGroups groups, GroupWriter writer) throws IOException {
         groups.prefetchContent();
         List<GroupKey> keys = groups.copyKeys();
-        roots.prefetchRoots(keys);
+        roots.prefetchRoots(keys); List<GroupChange> changes = new ArrayList<>();
         for (int index = 0; index < keys.size(); index++) {
             groups.writeHeader(index, keys.get(index), batch);
             boolean isStored = omitsSlicedRows && RowSlicer.isSliced(memtable, keys.get(index));
-            writeGroup(keys.get(index), isStored ? null : groups.findRows(index), writer);
-        }
+            addChange(keys.get(index), isStored ? null : groups.findRows(index), writer, changes); }
+writeGroups(changes, writer);
     }
 
     private void writeVictimGroups(FrozenGroups groups, GroupWriter writer) throws IOException {
-        for (GroupKey group : groups.copyKeys()) {
-            if (!memtable.hasGroup(group)) {
-                writeGroup(group, null, writer);
-            }
-        }
+        List<GroupChange> changes = new ArrayList<>();
+for (GroupKey group : groups.copyKeys()) { if (!memtable.hasGroup(group)) { addChange(group, null, writer, changes); } }
+writeGroups(changes, writer);
     }
 
     private void runTasks(Task beforeTask) {
         try {
-            PageWriter pageWriter = new PageWriter(reader, output);
-            pageWriters.add(pageWriter);
-            GroupWriter writer = new GroupWriter(reader, pageWriter, settings, output);
+            GroupWriter writer = createWriter(reader.copyReader());
             for (int index = nextTaskIndex.getAndIncrement();
                     index < tasks.size() && firstFailure.get() == null;
                     index = nextTaskIndex.getAndIncrement()) {
@@ -188,32 +226,40 @@ final class CheckpointWriter {
 
     /** Frees the deleted groups in {@code range} that no other task visits. */
     private void freeGroups(KeyRange range, GroupWriter writer) {
-        previous.view().scanRange(IndexTable.GROUPS, range, false, (key, value) -> {
+        List<GroupRoot> freedRoots = new ArrayList<>();
+previous.view().scanRange(IndexTable.GROUPS, range, false, (key, value) -> {
             GroupKey group = new GroupKey(key.toByteArray());
-            if (!memtable.hasGroup(group) && !victimKeys.hasGroup(group)) {
+            if (!memtable.hasGroup(group) && !victimKeys.hasGroup(group) && !wasSwept(group)) {
                 byte[] previousRoot = value.toByteArray();
-                writer.freeGroup(GroupRoot.decodeRoot(previousRoot));
+                freedRoots.add(GroupRoot.decodeRoot(previousRoot));
                 roots.recordChange(group, previous.number() + 1, Keys.EMPTY, previousRoot);
             }
-            return true;
-        });
-    }
+            if (freedRoots.size() == GROUPS_PER_TASK) { writer.freeGroups(freedRoots); freedRoots.clear(); }
+return true; });
+writer.freeGroups(freedRoots); }
 
-    private void writeGroup(GroupKey group, @Nullable MemtableRows writes, GroupWriter writer) throws IOException {
-        reader.segments.countStep();
-        boolean isInVictim = victimKeys.hasGroup(group);
-        boolean isDeleted = memtable.isGroupDeleted(group, memtable.getPublishedBytes());
-        if (writes == null && !isInVictim && !isDeleted) {
-            return;
-        }
-        GroupRoot previousRoot = roots.readRoot(group, previous, Access.UNCACHED);
-        GroupRoot root = previousRoot;
-        if (isDeleted) {
-            writer.freeGroup(root);
-            root = GroupRoot.EMPTY;
-        }
-        root = writer.updateGroup(
-                group, root, writes, isInVictim ? victimKeys.findRows(group, victimKeys.getPublishedBytes()) : null);
+private void addChange(GroupKey group, @Nullable MemtableRows writes, GroupWriter writer, List<GroupChange> changes) {
+reader.segments.countStep();
+if ((writes != null || victimKeys.hasGroup(group) || memtable.isGroupDeleted(group, memtable.getPublishedBytes())) && !wasSwept(group)) { changes.add(planChange(group, writes, writer)); }
+}
+
+private GroupChange planChange(GroupKey group, @Nullable MemtableRows writes, GroupWriter writer) {
+GroupRoot previousRoot = roots.readRoot(group, previous, Access.UNCACHED);
+boolean isDeleted = memtable.isGroupDeleted(group, memtable.getPublishedBytes());
+if (isDeleted) { writer.freeGroups(List.of(previousRoot)); }
+return new GroupChange(previousRoot, writer.planUpdate(group, isDeleted ? GroupRoot.EMPTY : previousRoot, writes, victimKeys.hasGroup(group) ? victimKeys.findRows(group, victimKeys.getPublishedBytes()) : null));
+}
+
+private void writeGroups(List<GroupChange> changes, GroupWriter writer) throws IOException {
+writer.readAhead(Lists.transform(changes, GroupChange::update));
+for (GroupChange change : changes) { writeGroup(change, null); }
+}
+
+private void writeGroup(GroupChange change, @Nullable SweepRange sweep) throws IOException {
+reader.segments.countStep();
+GroupKey group = change.update().group;
+GroupRoot previousRoot = change.previousRoot();
+GroupRoot root = change.update().writeGroup(sweep);
         if (!root.equals(previousRoot)) {
             byte[] encodedRoot = root.encodeRoot();
             batch.writeValue(IndexTable.GROUPS, group.bytes(), root.tree() == null ? null : encodedRoot);

@@ -1,5 +1,7 @@
 package io.kopra.storage.groupstore;
 
+import java.util.EnumMap;
+import java.util.Map;
 import com.google.common.util.concurrent.Runnables;
 import io.kopra.storage.DiskFullException;
 import io.kopra.storage.wal.BlockBuffer;
@@ -25,11 +27,7 @@ import java.util.stream.Collectors;
 final class Checkpointer {
     private static final int MAX_WRITE_BUFFER_BYTES = 256 << 10;
 
-    /** Bounds the memory of reading ahead. */
-    private static final int MAX_READ_AHEAD_COUNT = 64;
-
-    /** The live pages of an emptier victim are too far apart to share a read. */
-    private static final double MIN_READ_AHEAD_LIVE_FRACTION = 0.15;
+    
 
     private final GroupStoreSettings settings;
     private final StoreResources resources;
@@ -38,9 +36,9 @@ final class Checkpointer {
     private final PageReader reader;
     private final SegmentSet segments;
     private final SpaceBudget spaceBudget;
-    private final ByteBuffer deltaBuffer;
-    private final ByteBuffer treeBuffer;
-    private final ByteBuffer logBuffer;
+    private final ErasureSweep sweep;
+private final int bufferBytes;
+private final Map<CheckpointOutput.Kind, ByteBuffer> buffers = new EnumMap<>(CheckpointOutput.Kind.class);
 
     private StoreProgress committedProgress;
     private volatile StoreProgress durableProgress;
@@ -53,8 +51,7 @@ final class Checkpointer {
             Generations generations,
             RootIndex roots,
             PageReader reader,
-            SpaceBudget spaceBudget,
-            StoreProgress progress) {
+            SpaceBudget spaceBudget, ErasureSweep sweep, StoreProgress progress) {
         this.settings = settings;
         this.resources = resources;
         this.generations = generations;
@@ -62,11 +59,7 @@ final class Checkpointer {
         this.reader = reader;
         this.spaceBudget = spaceBudget;
         this.segments = reader.segments;
-        int bufferBytes =
-                Math.clamp(settings.segmentBytes() & -WalFile.BLOCK_BYTES, WalFile.BLOCK_BYTES, MAX_WRITE_BUFFER_BYTES);
-        this.deltaBuffer = BlockBuffer.allocateBlocks(bufferBytes);
-        this.treeBuffer = BlockBuffer.allocateBlocks(bufferBytes);
-        this.logBuffer = BlockBuffer.allocateBlocks(bufferBytes);
+        this.sweep = sweep; this.bufferBytes = Math.clamp(settings.segmentBytes() & -WalFile.BLOCK_BYTES, WalFile.BLOCK_BYTES, MAX_WRITE_BUFFER_BYTES);
         this.committedProgress = progress;
         this.durableProgress = progress;
     }
@@ -96,7 +89,7 @@ final class Checkpointer {
         segments.limitNewBytes(maxBytes);
         Memtable frozen = Objects.requireNonNull(generations.getCurrent().frozen());
         writeCheckpoint(
-                frozen, omitsSlicedRows, progress, plan, resources.clock().millis(), pauseAction);
+                frozen, omitsSlicedRows, progress, plan, spaceBudget.computePointerPageBytes(), pauseAction);
     }
 
     /**
@@ -108,7 +101,7 @@ final class Checkpointer {
     void writeSlice(Memtable slice, long appliedSequence, CleaningPolicy.Plan plan, long maxBytes) throws IOException {
         segments.limitNewBytes(maxBytes);
         StoreProgress progress = new StoreProgress(appliedSequence, committedProgress.redoSequence());
-        writeCheckpoint(slice, false, progress, plan, resources.clock().millis(), Runnables.doNothing());
+        writeCheckpoint(slice, false, progress, plan, spaceBudget.computePointerPageBytes(), Runnables.doNothing());
     }
 
     /**
@@ -118,17 +111,12 @@ final class Checkpointer {
      */
     void cleanSegments(List<Segment> victims) throws IOException {
         segments.limitNewBytes(spaceBudget.computeWritableBytes());
-        // Hidden rows move too, so the new segments must expire when the old ones would have.
-        long creationMillis = victims.stream()
-                .mapToLong(victim -> victim.usage.creationMillis())
-                .min()
-                .orElseThrow();
+        
         writeCheckpoint(
                 new Memtable(new MemtableMemory(MemorySource.HEAP, 0), 0),
                 false,
                 committedProgress,
-                new CleaningPolicy.Plan(victims, true, false),
-                creationMillis,
+                new CleaningPolicy.Plan(victims, true, false), Long.MAX_VALUE,
                 Runnables.doNothing());
     }
 
@@ -137,45 +125,32 @@ final class Checkpointer {
             boolean omitsSlicedRows,
             StoreProgress progress,
             CleaningPolicy.Plan plan,
-            long creationMillis,
-            Runnable pauseAction)
+            long maxPointerPageBytes, Runnable pauseAction)
             throws IOException {
         MemtableMemory keyMemory = new MemtableMemory(resources.memory(), settings.memtableBytes());
         Memtable victimKeys = new Memtable(keyMemory, plan.victims().isEmpty() ? 0 : settings.memtableBytes());
         try (IndexStore.Batch batch = resources.index().startBatch()) {
             List<Segment> victims = collectVictimKeys(plan.victims(), victimKeys);
             keyMemory.freeBlocks();
-            victims.stream()
-                    .filter(victim ->
-                            victim.usage.liveBytes() > MIN_READ_AHEAD_LIVE_FRACTION * victim.usage.pageBytes())
-                    .limit(MAX_READ_AHEAD_COUNT)
-                    .forEach(victim -> victim.setReadAhead(true));
+            
             Generation generation = generations.getCurrent();
             int number = generation.checkpoint().number() + 1;
-            CheckpointOutput output = new CheckpointOutput(
-                    new SegmentWriter(segments, deltaBuffer, settings.segmentBytes(), number, creationMillis),
-                    new SegmentWriter(segments, treeBuffer, settings.segmentBytes(), number, creationMillis),
-                    new SegmentWriter(segments, logBuffer, settings.segmentBytes(), number, creationMillis),
-                    victims.stream().map(victim -> victim.number).collect(Collectors.toUnmodifiableSet()),
-                    plan.foldsEagerly(),
-                    new FoldBudget(spaceBudget.computeStepBytes()));
+            long creationMillis = resources.clock().millis();
+CheckpointOutput output = CheckpointOutput.createOutput(kind -> new SegmentWriter(segments, buffers.computeIfAbsent(kind, _ -> BlockBuffer.allocateBlocks(bufferBytes)), settings.segmentBytes(), number, creationMillis), new Victims(victims, maxPointerPageBytes), plan.foldsEagerly());
+ErasureSweep.Step sweepStep = plan.sweepBytes() == 0 ? null : sweep.startStep(plan.sweepBytes());
 
             CheckpointWriter writer = new CheckpointWriter(
                     settings, reader, roots, generation, memtable, omitsSlicedRows, victimKeys, output, batch);
-            writer.writeCheckpoint(resources.helperExecutor(), pauseAction);
+            writer.writeCheckpoint(sweepStep,resources.helperExecutor(), pauseAction);
             batch.commitBatch(progress);
             segments.countStep();
 
             long previousFileBytes = segments.getFileBytes();
             long movedBytes = victims.stream()
-                    .mapToLong(victim -> victim.usage.liveBytes())
-                    .sum();
-            if ((!plan.foldsEagerly() || output.foldBudget().hasRefusedFold())
-                    && victims.stream().anyMatch(Segment::needsErasure)) {
-                segments.extendErasure();
-            }
+                    .mapToLong(victim -> victim.usage.estimateMovedBytes()).sum();
+if (sweepStep != null) { sweep.finishStep(sweepStep); }
             segments.commitChanges(number);
-            lastWrittenBytes = segments.getFileBytes() - previousFileBytes - movedBytes;
+            lastWrittenBytes = segments.getFileBytes() - previousFileBytes - movedBytes - plan.sweepBytes();
             committedProgress = progress;
             generations.publishGeneration(new Generation(
                     generation.active(),
@@ -187,7 +162,7 @@ final class Checkpointer {
             segments.discardChanges();
             throw e;
         } finally {
-            plan.victims().forEach(victim -> victim.setReadAhead(false));
+            
             keyMemory.retireBlock(victimKeys.getBlock());
             keyMemory.freeBlocks();
         }

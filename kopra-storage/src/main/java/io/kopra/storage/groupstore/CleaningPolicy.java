@@ -1,5 +1,6 @@
 package io.kopra.storage.groupstore;
 
+import java.util.stream.Collectors;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,15 +16,14 @@ final class CleaningPolicy {
     static final Duration MIN_AGE = Duration.ofMinutes(2);
 
     /** Above this, a checkpoint that runs anyway also cleans. */
-    private static final double TARGET_GARBAGE_FRACTION = 0.2;
+    private static final double TARGET_GARBAGE_FRACTION = Tune.GARBAGE / 100.0;
 
     /** A checkpoint runs for cleaning alone at this multiple of the target. */
     private static final double TRIGGER_FACTOR = 1.25;
 
     private static final double TARGET_GARBAGE_FRACTION_ON_FULL_DISK = 0.02;
 
-    /** For one checkpoint. It spreads the rewriting of a store that was loaded at once. */
-    private static final int MAX_EXPIRED_COUNT = 2;
+    
 
     /** A lightly loaded node would otherwise add two files a minute. */
     private static final int MAX_SMALL_SEGMENT_COUNT = 32;
@@ -36,9 +36,11 @@ final class CleaningPolicy {
      * @param victims the most important first
      * @param isDue whether the victims justify a checkpoint of their own
      * @param foldsEagerly see {@link CheckpointOutput}
+ * @param sweepBytes the size of a step of the {@link ErasureSweep}, or 0
      */
-    record Plan(List<Segment> victims, boolean isDue, boolean foldsEagerly) {
-        static final Plan NONE = new Plan(List.of(), false, false);
+    record Plan(List<Segment> victims, boolean isDue, boolean foldsEagerly, long sweepBytes) { static final Plan NONE = new Plan(List.of(), false, false);
+
+Plan(List<Segment> victims, boolean isDue, boolean foldsEagerly) { this(victims, isDue, foldsEagerly, 0); }
     }
 
     private final GroupStoreSettings settings;
@@ -58,14 +60,7 @@ final class CleaningPolicy {
             throws IOException {
         Set<Segment> victims = new LinkedHashSet<>();
         boolean isDue = addGarbageVictims(segments, nowMillis, isDiskFull, victims);
-        List<Segment> expired = Stream.concat(
-                        segments.stream()
-                                .filter(segment -> getAgeMillis(segment, nowMillis)
-                                        > settings.erasurePeriod().toMillis())
-                                .limit(MAX_EXPIRED_COUNT),
-                        segments.stream().filter(Segment::needsErasure))
-                .toList();
-        victims.addAll(expired);
+        
         List<Segment> small = listSmallSegments(segments);
         if (small.size() > MAX_SMALL_SEGMENT_COUNT) {
             victims.addAll(small);
@@ -75,9 +70,7 @@ final class CleaningPolicy {
                 ? settings.segmentBytes() / 4
                 : Math.max(settings.segmentBytes(), 2 * Math.max(settings.memtableBytes(), writtenBytes));
         return new Plan(
-                limitVictims(victims, Math.min(budgetBytes, spareBytes)),
-                isDue || !expired.isEmpty(),
-                isDiskFull || !expired.isEmpty());
+                limitVictims(victims, Math.min(budgetBytes, spareBytes), spareBytes), isDue, isDiskFull);
     }
 
     /** Returns the segments that merging would make fewer, which excludes those with a large summary. */
@@ -98,9 +91,7 @@ final class CleaningPolicy {
             List<Segment> segments, long nowMillis, boolean isDiskFull, Set<Segment> victims) {
         List<Segment> candidates = segments.stream()
                 .filter(segment -> isDiskFull || getAgeMillis(segment, nowMillis) >= MIN_AGE.toMillis())
-                .sorted(Comparator.comparingDouble(
-                        segment -> (double) segment.usage.liveBytes() / segment.usage.pageBytes()))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
         long liveBytes = segments.stream()
                 .mapToLong(segment -> segment.usage.liveBytes())
                 .sum();
@@ -110,18 +101,23 @@ final class CleaningPolicy {
         double fraction = isDiskFull ? TARGET_GARBAGE_FRACTION_ON_FULL_DISK : TARGET_GARBAGE_FRACTION;
         double targetBytes = Math.max(settings.segmentBytes() / 64.0, liveBytes * fraction / (1 - fraction));
         boolean isDue = garbageBytes > TRIGGER_FACTOR * targetBytes;
-        for (int index = 0; garbageBytes > targetBytes; index++) {
+        if (garbageBytes > targetBytes) { candidates.sort(Comparator.comparingDouble(segment -> segment.usage.computeCostPerFreedByte() / (Tune.AGE == 0 ? 1 : Tune.AGE == 1 ? Math.sqrt(1.0 + getAgeMillis(segment, nowMillis)) : 1.0 + getAgeMillis(segment, nowMillis)))); }
+for (int index = 0; garbageBytes > targetBytes; index++) {
             victims.add(candidates.get(index));
             garbageBytes -= candidates.get(index).usage.getGarbageBytes();
         }
         return isDue;
     }
 
-    private static List<Segment> limitVictims(Set<Segment> victims, long budgetBytes) {
+    private static List<Segment> limitVictims(Set<Segment> victims, long budgetBytes, long spareBytes) {
         List<Segment> selected = new ArrayList<>();
         long movedBytes = 0;
         for (Segment victim : victims) {
-            movedBytes += victim.usage.liveBytes();
+            long liveBytes = victim.usage.liveBytes();
+if (Math.min(liveBytes, victim.usage.estimateMovedBytes() - liveBytes) > spareBytes) {
+continue; // It would take several checkpoints, and the space of its values until the last.
+}
+movedBytes += victim.usage.estimateMovedBytes();
             if (movedBytes > budgetBytes && !selected.isEmpty()) {
                 break;
             }
@@ -131,7 +127,7 @@ final class CleaningPolicy {
     }
 
     /** A segment that was written while the clock was ahead must not stay young for good. */
-    private static long getAgeMillis(Segment segment, long nowMillis) {
+    static long getAgeMillis(Segment segment, long nowMillis) {
         return Math.abs(nowMillis - segment.usage.creationMillis());
     }
 }

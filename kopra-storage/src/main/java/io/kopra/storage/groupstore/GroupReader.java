@@ -52,20 +52,11 @@ final class GroupReader implements GroupRows {
     @Override
     public void scanRows(byte[] start, byte[] end, boolean isReverse, RowSink sink) {
         KeyRange range = new KeyRange(start, end);
-        byte[] exitBound = range.getExitBound(isReverse);
-        GroupRoot scannedRoot = getRoot();
-        if (access != Access.CACHE_ONLY) {
-            reader.readAhead(scannedRoot.listTopPages());
-        }
-        try (MergeCursor cursor = new MergeCursor(layers, isReverse)) {
-            for (PageRef delta : scannedRoot.deltas()) {
-                cursor.addOlderLayer(new TreeCursor(reader, access, delta, isReverse, exitBound));
-            }
-            if (scannedRoot.tree() != null) {
-                cursor.addOlderLayer(new TreeCursor(reader, access, scannedRoot.tree(), isReverse, exitBound));
-            }
-            cursor.seekKey(range.getEntryBound(isReverse));
-            while (cursor.isBefore(exitBound) && cursor.passRow(sink)) {
+byte[] exitBound = range.getExitBound(isReverse);
+GroupScan scan = new GroupScan(reader, access, layers, getRoot(), isReverse, exitBound);
+try (MergeCursor cursor = scan.openCursor()) {
+cursor.seekKey(range.getEntryBound(isReverse));
+while (cursor.isBefore(exitBound) && (cursor.isPointer ? scan.passSeparatedRow(cursor, sink) : cursor.passRow(sink))) {
                 if (access == Access.CACHE_ONLY && cursor.skippedCount > RowCursor.FREE_SKIP_COUNT) {
                     throw CacheMissException.INSTANCE;
                 }

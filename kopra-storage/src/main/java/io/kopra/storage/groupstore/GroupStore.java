@@ -48,6 +48,7 @@ public final class GroupStore implements OrderedStore, Closeable {
     private final Checkpointer checkpointer;
     private final CleaningPolicy cleaningPolicy;
     private final SpaceBudget spaceBudget;
+private final ErasureSweep sweep;
     private final Semaphore maintenanceSignal = new Semaphore(0);
 
     /** Guards the checkpointer and changes of the generation. Fair, so that a stalled write precedes the next cleaning. */
@@ -110,8 +111,9 @@ public final class GroupStore implements OrderedStore, Closeable {
                         new Checkpoint(0, resources.index().openView())));
         this.cleaningPolicy = new CleaningPolicy(settings);
         this.spaceBudget = new SpaceBudget(settings, segments, resources.freeBytes());
-        this.checkpointer =
-                new Checkpointer(settings, resources, generations, roots, reader, spaceBudget, appliedProgress);
+        this.sweep = new ErasureSweep(settings, segments, generations.getCurrent().checkpoint().view(), resources.clock().millis());
+this.checkpointer =
+                new Checkpointer(settings, resources, generations, roots, reader, spaceBudget, sweep, appliedProgress);
         this.lastCheckpointMillis = resources.clock().millis();
     }
 
@@ -239,7 +241,7 @@ public final class GroupStore implements OrderedStore, Closeable {
     public void startErasure() throws IOException {
         runExclusively(() -> {
             writeCheckpoint();
-            segments.setNeedsErasure(true);
+            segments.setNeedsErasure(true); sweep.restartPass();
             erasureFailureCount = 0;
             erasureCheckpointNumber = generations.getCurrent().checkpoint().number();
         });
@@ -424,14 +426,10 @@ public final class GroupStore implements OrderedStore, Closeable {
     /** Cleaning needs space, so a checkpoint that found none is repeated without it. */
     private CleaningPolicy.Plan planCleaning(boolean isDiskFull) throws IOException {
         lastPlanMillis = resources.clock().millis();
-        return wasOutOfSpace
-                ? CleaningPolicy.Plan.NONE
-                : cleaningPolicy.planCleaning(
-                        segments.getLiveSegments(),
-                        lastPlanMillis,
-                        isDiskFull,
-                        checkpointer.getLastWrittenBytes(),
-                        spaceBudget.computeStepBytes());
+        if (wasOutOfSpace) { return CleaningPolicy.Plan.NONE; }
+long spareBytes = spaceBudget.computeStepBytes();
+CleaningPolicy.Plan plan = cleaningPolicy.planCleaning(segments.getLiveSegments(), lastPlanMillis, isDiskFull, checkpointer.getLastWrittenBytes(), spareBytes);
+return sweep.addStep(plan, lastPlanMillis, isErasing(), spareBytes);
     }
 
     private void freezeMemtable() {
@@ -449,7 +447,7 @@ public final class GroupStore implements OrderedStore, Closeable {
 
     private void writeFrozenMemtable(CleaningPolicy.Plan plan, Runnable pauseAction) throws IOException {
         Memtable frozen = Objects.requireNonNull(generations.getCurrent().frozen());
-        boolean hasCleaned = reclaimSpace(frozen);
+        boolean hasCleaned = reclaimSpace(frozen, plan.sweepBytes());
         if (slicer == null && needsSlices(frozen)) {
             slicer = new RowSlicer(frozen);
         }
@@ -458,12 +456,12 @@ public final class GroupStore implements OrderedStore, Closeable {
             while (slicer.hasMoreSlices()) {
                 writeSlice(slicer);
             }
-            reclaimSpace(frozen);
+            reclaimSpace(frozen, 0);
         }
         // After cleaning or slices, the plan's victims may be gone.
         writeWithinBudget(
                 frozen,
-                hasCleaned || isSliced ? new CleaningPolicy.Plan(List.of(), false, plan.foldsEagerly()) : plan,
+                hasCleaned || isSliced ? new CleaningPolicy.Plan(List.of(), false, plan.foldsEagerly(), isSliced ? 0 : plan.sweepBytes()) : plan,
                 (currentPlan, maxBytes) ->
                         checkpointer.writeCheckpoint(frozenProgress, isSliced, currentPlan, maxBytes, pauseAction));
         slicer = null;
@@ -487,7 +485,7 @@ public final class GroupStore implements OrderedStore, Closeable {
         Memtable slice = new Memtable(sliceMemory, maxSliceBytes);
         try {
             RowSlicer.Position end = frozenRows.copySlice(slice, computeSliceWriteCount(), maxSliceBytes);
-            reclaimSpace(slice);
+            reclaimSpace(slice, 0);
             writeWithinBudget(
                     slice,
                     new CleaningPolicy.Plan(List.of(), false, !wasOutOfSpace),
@@ -510,18 +508,18 @@ public final class GroupStore implements OrderedStore, Closeable {
             throws IOException {
         lastCheckpointMillis = resources.clock().millis();
         wasOutOfSpace = true;
-        boolean isErasureStep = plan.victims().stream().anyMatch(Segment::needsErasure);
-        boolean hasMovedVictims = false;
+        boolean isErasureStep = plan.sweepBytes() > 0 && isErasing();
+        boolean hasFollowedPlan = false;
         // A migration has checked its own space, and its checkpoints free none.
         long maxBytes = hasFrozenAppendedRows ? Long.MAX_VALUE : spaceBudget.computeWritableBytes();
         try {
-            if (!plan.foldsEagerly() || !spaceBudget.hasSpaceFor(memtable)) {
+            if ((!plan.foldsEagerly() && plan.sweepBytes() == 0) || !spaceBudget.hasSpaceFor(memtable)) {
                 attempt.writeCheckpoint(plan, maxBytes);
-                hasMovedVictims = true;
+                hasFollowedPlan = true;
             } else {
                 try {
                     attempt.writeCheckpoint(plan, Math.min(maxBytes, spaceBudget.computeMaxBytes(plan.victims())));
-                    hasMovedVictims = true;
+                    hasFollowedPlan = true;
                 } catch (DiskFullException e) {
                     // Eager folds also apply the older deltas, which no estimate includes.
                     attempt.writeCheckpoint(CleaningPolicy.Plan.NONE, maxBytes);
@@ -532,14 +530,14 @@ public final class GroupStore implements OrderedStore, Closeable {
             throw e;
         } finally {
             if (isErasureStep) {
-                recordErasureStep(hasMovedVictims);
+                recordErasureStep(hasFollowedPlan);
             }
         }
         wasOutOfSpace = false;
     }
 
-    private void recordErasureStep(boolean hasMovedVictims) {
-        erasureFailureCount = hasMovedVictims ? 0 : erasureFailureCount + 1;
+    private void recordErasureStep(boolean hasFollowedPlan) {
+        erasureFailureCount = hasFollowedPlan ? 0 : erasureFailureCount + 1;
         if (erasureFailureCount >= MAX_ERASURE_FAILURE_COUNT) {
             segments.setNeedsErasure(false);
         }
@@ -549,9 +547,9 @@ public final class GroupStore implements OrderedStore, Closeable {
      * Cleans, without writing {@code frozen}, until its checkpoint fits or no more space can be freed. After a checkpoint
      * that found no space it cleans at least once. Returns whether it has cleaned.
      */
-    private boolean reclaimSpace(Memtable frozen) throws IOException {
+    private boolean reclaimSpace(Memtable frozen, long sweepBytes) throws IOException {
         boolean hasCleaned = false;
-        while ((wasOutOfSpace && !hasCleaned) || !spaceBudget.hasSpaceFor(frozen)) {
+        while ((wasOutOfSpace && !hasCleaned) || !spaceBudget.hasSpaceFor(frozen, sweepBytes)) {
             segments.deleteOrphans();
             checkpointer.completeCheckpoints();
             List<Segment> victims = spaceBudget.selectVictims();

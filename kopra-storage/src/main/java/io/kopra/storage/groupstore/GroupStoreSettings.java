@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param pageBytes the usual size of a B-tree page before compression
  * @param foldBytes the size at which a group's deltas are folded into its tree
  * @param segmentBytes the size at which a checkpoint starts another segment
- * @param erasurePeriod every segment is rewritten at this age, which bounds how long deleted rows stay on the disk
+ * @param erasurePeriod one sweep rewrites all groups in this time, which bounds how long deleted rows stay on the disk
  */
 public record GroupStoreSettings(
         int memtableBytes, long cacheBytes, int pageBytes, int foldBytes, int segmentBytes, Duration erasurePeriod) {
@@ -59,7 +59,13 @@ public record GroupStoreSettings(
         return new GroupStoreSettings(memtableBytes, cacheBytes, pageBytes, foldBytes, segmentBytes, newErasurePeriod);
     }
 
-    /** Leaves room for the write that fills a memtable. */
+    /**
+ * Returns whether a value is stored outside its page, which costs a read of it one more step: from 768 bytes with short keys. The
+ * summary of its segment repeats the key. journal/value-separation.md compares thresholds.
+ */
+boolean separatesValue(int keyBytes, int valueBytes) { return valueBytes >= pageBytes * Tune.SEP / 256 + 4 * keyBytes; }
+
+/** Leaves room for the write that fills a memtable. */
     static int computeBlockBytes(int memtableBytes) {
         return memtableBytes + Math.min(memtableBytes / 4, 8 << 20);
     }

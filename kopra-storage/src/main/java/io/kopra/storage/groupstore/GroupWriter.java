@@ -1,5 +1,7 @@
 package io.kopra.storage.groupstore;
 
+import java.util.function.Predicate;
+import java.util.Comparator;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,16 +16,16 @@ import org.jspecify.annotations.Nullable;
  * read of a leaf. Deltas of similar size are merged when there are too many, and all are folded into the tree when they are large.
  */
 final class GroupWriter {
-    /** A tombstone counts as this part of the fold size, because it keeps the space of the row that it hides. */
+    /** A tombstone counts as this part of the fold size, because it keeps the space of the row that it hides. A pointer counts as a tombstone, because it may hide a value that is far larger than itself. */
     private static final int MAX_TOMBSTONE_COUNT = 512;
 
     private static final int MIN_ROWS_PER_TOMBSTONE = 3;
 
     /** At most this part of the fold size stays in a delta after a fold. */
-    private static final double MAX_RETAINED_FRACTION = 0.5;
+    private static final double MAX_RETAINED_FRACTION = Tune.RETAIN / 100.0;
 
     /** A fold rewrites a leaf for changes of at least this fraction of a page. */
-    private static final double MIN_LEAF_CHANGE_FRACTION = 0.5;
+    private static final double MIN_LEAF_CHANGE_FRACTION = Tune.LEAF / 100.0;
 
     /** One leaf gets at most this fraction of the remaining room, so that the leaves with the fewest changes get most of it. */
     private static final double MAX_LEAF_SHARE = 1.0 / 6;
@@ -38,245 +40,198 @@ final class GroupWriter {
         }
     }
 
-    private final PageReader reader;
+    private record WeighedLeaf(Subtree leaf, long weight) {}
+
+private final PageReader reader;
     private final PageWriter writer;
     private final TreeBuilder treeBuilder;
     private final PageBuilder deltaBuilder = new PageBuilder(PageRef.DELTA_LEVEL);
-    private final RowCursor noChanges = new MergeCursor(List.of(), false);
+    private final GroupStoreSettings settings;
+private final MergeCursor noChanges = new MergeCursor(List.of(), false);
     private final int pageBytes;
     private final int foldBytes;
     private final int minLeafWeight;
     private final boolean foldsEagerly;
-    private final FoldBudget foldBudget;
-    private long retainedWeight;
+    private final Victims victims;
 
     GroupWriter(PageReader reader, PageWriter writer, GroupStoreSettings settings, CheckpointOutput output) {
-        this.reader = reader;
+        this.reader = reader; this.settings = settings;
         this.writer = writer;
         this.treeBuilder = new TreeBuilder(reader, writer, settings.pageBytes());
         this.pageBytes = settings.pageBytes();
         this.foldBytes = settings.foldBytes();
         this.minLeafWeight = (int) (settings.pageBytes() * MIN_LEAF_CHANGE_FRACTION);
         this.foldsEagerly = output.foldsEagerly();
-        this.foldBudget = output.foldBudget();
+        this.victims = output.victims();
     }
 
-    void freeGroup(GroupRoot root) {
-        root.deltas().forEach(writer::freePage);
-        if (root.tree() != null) {
-            writer.freeSubtree(root.tree());
-        }
-    }
+    /** Frees all pages and values under {@code roots}. */
+void freeGroups(List<GroupRoot> roots) {
+List<PageRef> pages = roots.stream().flatMap(root -> root.listTopPages().stream()).toList();
+reader.readAhead(pages.stream().filter(PageWriter::hasReferences).toList());
+pages.forEach(writer::freeSubtree);
+}
 
-    /**
-     * Returns a root that has {@code writes}, and no page in a victim.
-     *
-     * @param victimKeys the first keys of the group's tree pages in the victims, live or not
-     */
-    GroupRoot updateGroup(
-            GroupKey group, GroupRoot root, @Nullable MemtableRows writes, @Nullable MemtableRows victimKeys)
-            throws IOException {
-        PageRef tree = root.tree();
-        List<PageRef> deltas = root.deltas();
-        Set<Long> victimPaths = victimKeys == null || tree == null ? Set.of() : findVictimPaths(tree, victimKeys);
-        boolean hasVictimDelta = Iterables.any(deltas, writer::isVictim);
-        boolean hasVictim = hasVictimDelta || !victimPaths.isEmpty();
-        if (writes == null && !hasVictim) {
-            return root;
-        }
-        List<KeyRange> deletedRanges = writes == null ? List.of() : writes.listDeletedRanges();
-        DeltaSize added = measureWrites(writes);
-        DeltaSize total = added.addDeltas(deltas);
-        int mergedCount = hasVictimDelta ? deltas.size() : countMergedDeltas(deltas, added);
-        boolean isVictimFold = foldsEagerly && hasVictim && (deltas.isEmpty() || foldBudget.tryStartFold());
-        long previousLeafBytes = writer.getLeafBytes();
-        boolean isCompleteFold = tree == null
-                || isVictimFold
-                || (foldsEagerly && writes != null && total.tombstoneCount() > 0)
-                // A moved page is young again, and a log's deleted entries may be the rows of a deleted group.
-                || (group.isShardLog() && hasVictim && total.tombstoneCount() > 0)
-                || total.tombstoneCount() * MIN_ROWS_PER_TOMBSTONE >= tree.count();
-        // A delta is not worth writing if one more like it would cause a fold.
-        boolean isNearlyFull = computeWeight(total) + added.sizeBytes() >= foldBytes;
-        // A delta has no range tombstones, so a range delete is applied to all deltas and the tree at once.
-        boolean isFold = isCompleteFold || !deletedRanges.isEmpty() || isNearlyFull;
-        isFold = isFold || (tree != null && writes != null && hidesLargeRow(tree, writes));
-        if (tree != null && tree.level() == 0) {
-            boolean mergesAll = mergedCount > 0 && mergedCount == deltas.size();
-            isFold |= hasVictim || (mergesAll && tree.pageBytes() <= 2 * total.sizeBytes());
-            // A read of an evicted group takes a file read for each page. The leaf is in memory now, and is small.
-            isFold |= tree.pageBytes() + total.sizeBytes() <= pageBytes
-                    && reader.cache.isFull()
-                    && reader.cache.wasUsed(tree.address());
-            isCompleteFold = isFold;
-        }
-        List<PageRef> mergedDeltas = isFold ? deltas : deltas.subList(0, mergedCount);
+/**
+ * Plans an update without reading a page.
+ *
+ * @param victimKeys the keys of the group's pages and values in the victims, live or not
+ */
+Update planUpdate(GroupKey group, GroupRoot root, @Nullable MemtableRows writes, @Nullable MemtableRows victimKeys) { return new Update(group, root, writes, victimKeys); }
 
-        writer.startGroup(group, writes != null, root);
-        retainedWeight = 0;
-        try (MergeCursor changes = new MergeCursor(writes == null ? List.of() : List.of(writes), false)) {
-            for (PageRef delta : mergedDeltas) {
-                changes.addOlderLayer(new TreeCursor(reader, Access.UNCACHED, delta, false, null));
-                writer.freePage(delta);
-            }
-            changes.seekKey(Keys.EMPTY);
-            if (isFold || !victimPaths.isEmpty()) {
-                TreeUpdate.ChangeFilter filter = isCompleteFold ? TreeUpdate.ChangeFilter.NONE : this::tryRetainChanges;
-                tree = new TreeUpdate(treeBuilder, isFold ? changes : noChanges, filter, deletedRanges, victimPaths)
-                        .updateTree(tree);
-            }
-            if (isVictimFold && !deltas.isEmpty()) {
-                foldBudget.countLeafBytes(writer.getLeafBytes() - previousLeafBytes);
-            }
-            return new GroupRoot(prependDelta(changes, deltas.subList(mergedDeltas.size(), deltas.size())), tree);
-        }
-    }
+/** Reads the deltas and the top pages that {@code updates} need together. */
+void readAhead(List<Update> updates) {
+List<PageRef> pages = new ArrayList<>();
+updates.forEach(update -> update.addNeededPages(pages));
+reader.readAhead(pages);
+}
 
-    /** Returns whether a write replaces or deletes a row that fills its leaf. It reads only inner pages. */
-    private boolean hidesLargeRow(PageRef tree, MemtableRows writes) {
-        if (tree.level() == 0) {
-            return hasOneLargeRow(tree);
-        }
-        RowCursor changes = writes.openCursor(false);
-        changes.seekKey(Keys.EMPTY);
-        return hidesLargeRow(tree, null, changes);
-    }
+/** The change of one group. */
+final class Update implements TreeUpdate.ChangeFilter {
+final GroupKey group;
+final GroupRoot root;
+private final @Nullable MemtableRows writes;
+private final @Nullable MemtableRows victimKeys;
+private final List<KeyRange> deletedRanges;
+/** The number of deltas that the new one replaces, unless all are folded. */
+private int mergedCount;
+private boolean isFold;
+private boolean isCompleteFold;
+private long retainedWeight;
 
-    /** Consumes the changes below {@code end}, unless it returns true. */
-    private boolean hidesLargeRow(PageRef innerPage, byte @Nullable [] end, RowCursor changes) {
-        reader.segments.countStep();
-        // The next checkpoint will probably need the page again, so it enters the cache.
-        try (Page page = reader.readPage(innerPage, Access.BLOCKING)) {
-            while (changes.isBelow(end)) {
-                int found = page.searchKey(changes.copyKey());
-                if (innerPage.level() == 1) {
-                    if (found >= 0 && hasOneLargeRow(page.getChild(found))) {
-                        return true;
-                    }
-                    changes.advanceRow();
-                } else {
-                    int index = found >= 0 ? found : Math.max(0, ~found - 1);
-                    byte[] childEnd = index + 1 == page.getEntryCount() ? end : page.copyKey(index + 1);
-                    if (hidesLargeRow(page.getChild(index), childEnd, changes)) {
-                        return true;
-                    }
-                }
-            }
-        }
-        return false;
-    }
+private Update(GroupKey group, GroupRoot root, @Nullable MemtableRows writes, @Nullable MemtableRows victimKeys) {
+this.group = group; this.root = root; this.writes = writes; this.victimKeys = victimKeys;
+deletedRanges = writes == null ? List.of() : writes.listDeletedRanges();
+if (writes != null) { planWrites(measureWrites(writes)); }
+}
 
-    private boolean hasOneLargeRow(PageRef leaf) {
-        return leaf.count() == 1 && leaf.pageBytes() >= minLeafWeight;
-    }
+private void planWrites(DeltaSize added) {
+PageRef tree = root.tree();
+DeltaSize total = added.addDeltas(root.deltas());
+mergedCount = countMergedDeltas(root.deltas(), added);
+isCompleteFold = tree == null || (foldsEagerly && total.tombstoneCount() > 0) || total.tombstoneCount() * MIN_ROWS_PER_TOMBSTONE >= tree.count();
+// A delta is not worth writing if one more like it would cause a fold.
+boolean isNearlyFull = computeWeight(total) + added.sizeBytes() >= foldBytes;
+// A delta has no range tombstones, so a range delete is applied to all deltas and the tree at once.
+isFold = isCompleteFold || !deletedRanges.isEmpty() || isNearlyFull;
+if (tree != null && tree.level() == 0) {
+boolean mergesAll = mergedCount > 0 && mergedCount == root.deltas().size();
+isFold |= mergesAll && tree.pageBytes() <= 2 * total.sizeBytes();
+// A read of an evicted group takes a file read for each page. The leaf is in memory now, and is small.
+isFold |= tree.pageBytes() + total.sizeBytes() <= pageBytes && reader.cache.isFull() && reader.cache.wasUsed(tree.address());
+}
+}
 
-    /** Keeps changes that are too few to be worth the rewriting of their leaf, for the delta that follows the fold. */
-    private boolean tryRetainChanges(PageRef leaf, byte[] leafKey, RowCursor changes, byte @Nullable [] end) {
-        double maxWeight =
-                Math.min(minLeafWeight, (foldBytes * MAX_RETAINED_FRACTION - retainedWeight) * MAX_LEAF_SHARE);
-        byte[] firstKey = changes.copyKey();
-        int previousCount = deltaBuilder.getEntryCount();
-        long weight = 0;
-        for (; changes.isBelow(end); changes.advanceRow()) {
-            weight += computeWeight(new DeltaSize(measureRow(changes), changes.isTombstone() ? 1 : 0));
-            if (weight >= maxWeight || (hasOneLargeRow(leaf) && Arrays.equals(changes.copyKey(), leafKey))) {
-                deltaBuilder.truncateEntries(previousCount);
-                changes.seekKey(firstKey);
-                return false;
-            }
-            deltaBuilder.addRow(changes);
-        }
-        retainedWeight += weight;
-        return true;
-    }
+private void addNeededPages(List<PageRef> pages) {
+PageRef tree = root.tree();
+int neededCount = isFold ? root.deltas().size() : Math.max(mergedCount, countDeltasThrough(victims::containsRecord));
+for (int index = 0; index < root.deltas().size(); index++) {
+if (index < neededCount || mayHaveHiddenLargeValue(root.deltas().get(index))) { pages.add(root.deltas().get(index)); }
+}
+if (tree != null && (isFold || mayHaveHiddenLargeValue(tree) || victims.containsRecord(tree) || (tree.level() > 0 && victimKeys != null))) { pages.add(tree); }
+}
 
-    private List<PageRef> prependDelta(RowCursor changes, List<PageRef> olderDeltas) throws IOException {
-        for (; changes.isValid; changes.advanceRow()) {
-            deltaBuilder.addRow(changes);
-        }
-        List<PageRef> deltas = new ArrayList<>(olderDeltas.size() + 1);
-        if (deltaBuilder.getEntryCount() > 0) {
-            deltas.add(deltaBuilder.writePage(deltaBuilder.getEntryCount(), writer));
-        }
-        deltas.addAll(olderDeltas);
-        return deltas;
-    }
+private boolean mayHaveHiddenLargeValue(PageRef ref) { return writes != null && PageFinder.mayHaveHiddenLargeValue(ref, writes); }
 
-    /** Stops counting at the fold size. */
-    private DeltaSize measureWrites(@Nullable MemtableRows writes) {
-        RowCursor cursor = writes == null ? noChanges : writes.openCursor(false);
-        cursor.seekKey(Keys.EMPTY);
-        long sizeBytes = 0;
-        int tombstoneCount = 0;
-        for (; cursor.isValid && sizeBytes < foldBytes; cursor.advanceRow()) {
-            sizeBytes += measureRow(cursor);
-            tombstoneCount += cursor.isTombstone() ? 1 : 0;
-        }
-        return new DeltaSize(sizeBytes, tombstoneCount);
-    }
+/** Returns a root that has the writes, and no record in a victim or in {@code sweep}. */
+GroupRoot writeGroup(@Nullable SweepRange sweep) throws IOException {
+PageRef tree = root.tree();
+List<PageRef> deltas = root.deltas();
+isCompleteFold |= sweep != null;
+Set<Long> rewrittenAddresses = findRewrittenPages();
+boolean rewritesTree = tree != null && rewrittenAddresses.contains(tree.address());
+isFold |= isCompleteFold || (tree != null && rewritesTree && tree.level() == 0);
+mergedCount = isFold ? deltas.size() : Math.max(mergedCount, countDeltasThrough(delta -> victims.containsRecord(delta) || rewrittenAddresses.contains(delta.address())));
+if (writes == null && !isFold && !rewritesTree && mergedCount == 0) { return root; }
+if (isFold || rewritesTree) { reader.readAhead(root.listTopPages()); }
 
-    private static int measureRow(RowCursor row) {
-        return PageBuilder.ENTRY_OVERHEAD_BYTES + row.keyBytes + Math.max(0, row.valueBytes);
-    }
+writer.startGroup(group, writes != null, root, sweep);
+try (MergeCursor changes = openChanges(mergedCount); MergeCursor newerRows = rewritesTree && !isFold ? openChanges(deltas.size()) : noChanges) {
+deltas.subList(0, mergedCount).forEach(writer::freeSubtree);
+changes.seekKey(Keys.EMPTY);
+if (isFold || rewritesTree) { tree = new TreeUpdate(treeBuilder, isFold ? changes : noChanges, newerRows, this, deletedRanges, rewrittenAddresses).updateTree(tree); }
+retainChanges(changes, null);
+}
+return new GroupRoot(prependDelta(deltas.subList(mergedCount, deltas.size())), tree);
+}
 
-    private long computeWeight(DeltaSize size) {
+private Set<Long> findRewrittenPages() {
+Set<Long> addresses = new HashSet<>();
+if (victimKeys != null) { PageFinder.findVictimPages(reader, root, victimKeys, victims, addresses); }
+if (writes != null && !isCompleteFold && root.hasFlag(PageRef.HAS_LARGE_VALUE)) { PageFinder.findHiddenLargeValues(reader, root, writes, addresses); }
+return addresses;
+}
+
+/** Returns the number of deltas through the oldest that {@code isSelected}. A delta moves with all newer ones, which may hide its rows. */
+private int countDeltasThrough(Predicate<PageRef> isSelected) {
+int count = root.deltas().size();
+while (count > 0 && !isSelected.test(root.deltas().get(count - 1))) { count--; }
+return count;
+}
+
+private MergeCursor openChanges(int deltaCount) {
+MergeCursor changes = new MergeCursor(writes == null ? List.of() : List.of(writes), false);
+for (int index = 0; index < deltaCount; index++) { changes.addOlderLayer(new TreeCursor(reader, Access.UNCACHED, root.deltas().get(index), false, null)); }
+return changes;
+}
+
+@Override
+public List<Subtree> selectLeaves(List<Subtree> leaves, RowCursor changes) {
+if (isCompleteFold) { return List.of(); }
+List<WeighedLeaf> candidates = new ArrayList<>();
+for (Subtree leaf : leaves) {
+changes.seekKey(leaf.startKey());
+candidates.add(new WeighedLeaf(leaf, computeWeight(measureRows(changes, leaf.end(), minLeafWeight))));
+}
+candidates.sort(Comparator.comparingLong(WeighedLeaf::weight));
+List<Subtree> selected = new ArrayList<>();
+for (WeighedLeaf candidate : candidates) {
+if (candidate.weight() < Math.min(minLeafWeight, (foldBytes * MAX_RETAINED_FRACTION - retainedWeight) * MAX_LEAF_SHARE)) { retainedWeight += candidate.weight(); selected.add(candidate.leaf()); }
+}
+return selected;
+}
+
+@Override
+public void retainChanges(RowCursor changes, byte @Nullable [] end) throws IOException {
+for (; changes.isBelow(end); changes.advanceRow()) { writer.values.addRow(changes, deltaBuilder); }
+}
+
+private DeltaSize measureWrites(MemtableRows rows) {
+RowCursor cursor = rows.openCursor(false);
+cursor.seekKey(Keys.EMPTY);
+return measureRows(cursor, null, foldBytes);
+}
+
+/** Returns the size that the {@code rows} below {@code end} take in a delta. It stops counting at {@code maxBytes}. */
+private DeltaSize measureRows(RowCursor rows, byte @Nullable [] end, int maxBytes) {
+long sizeBytes = 0;
+int tombstoneCount = 0;
+for (; rows.isBelow(end) && sizeBytes < maxBytes; rows.advanceRow()) {
+boolean isPointer = rows.isPointer || (settings.separatesValue(rows.keyBytes, rows.valueBytes) && !group.isShardLog());
+sizeBytes += PageBuilder.ENTRY_OVERHEAD_BYTES + rows.keyBytes + (isPointer ? PageRef.POINTER_BYTES : Math.max(0, rows.valueBytes));
+tombstoneCount += isPointer || rows.isTombstone() ? 1 : 0;
+}
+return new DeltaSize(sizeBytes, tombstoneCount);
+}
+}
+
+private List<PageRef> prependDelta(List<PageRef> olderDeltas) throws IOException {
+List<PageRef> deltas = new ArrayList<>(olderDeltas.size() + 1);
+if (deltaBuilder.getEntryCount() > 0) { deltas.add(deltaBuilder.writePage(deltaBuilder.getEntryCount(), writer)); }
+deltas.addAll(olderDeltas);
+return deltas;
+}
+
+private long computeWeight(DeltaSize size) {
         return size.sizeBytes() + size.tombstoneCount() * foldBytes / MAX_TOMBSTONE_COUNT;
     }
 
-    private static int countMergedDeltas(List<PageRef> deltas, DeltaSize added) {
-        if (deltas.size() < GroupRoot.MAX_DELTA_COUNT || added.sizeBytes() == 0) {
-            return 0;
-        }
-        int count = 0;
-        long mergedBytes = added.sizeBytes();
-        do {
-            mergedBytes += deltas.get(count++).pageBytes();
-        } while (count < deltas.size() && deltas.get(count).pageBytes() <= mergedBytes);
-        return count;
-    }
+    private int countMergedDeltas(List<PageRef> deltas, DeltaSize added) {
+if (deltas.isEmpty() || added.sizeBytes() == 0) { return 0; }
+if (deltas.size() < GroupRoot.MAX_DELTA_COUNT) { return deltas.getFirst().pageBytes() < Tune.SMALL && !reader.needsDiskRead(deltas.getFirst()) ? 1 : 0; }
+int count = 0;
+long mergedBytes = added.sizeBytes();
+do { mergedBytes += deltas.get(count++).pageBytes(); } while (count < deltas.size() && deltas.get(count).pageBytes() <= mergedBytes * Tune.RATIO / 10);
+return count; }
 
-    /** Returns the addresses of the tree's pages that are in a victim, and of their ancestors. */
-    private Set<Long> findVictimPaths(PageRef tree, MemtableRows victimKeys) {
-        Set<Long> addresses = new HashSet<>();
-        if (SegmentSummary.hasOmittedKeys(victimKeys)) {
-            collectAllVictimPaths(tree, addresses);
-            return addresses;
-        }
-        RowCursor keys = victimKeys.openCursor(false);
-        keys.seekKey(Keys.EMPTY);
-        collectVictimPaths(tree, null, keys, addresses);
-        return addresses;
-    }
-
-    /** Reads every inner page, and returns whether {@code ref} was added. */
-    private boolean collectAllVictimPaths(PageRef ref, Set<Long> addresses) {
-        boolean isOnPath = writer.isVictim(ref);
-        if (ref.level() > 0) {
-            try (Page page = reader.readPage(ref, Access.UNCACHED)) {
-                for (int index = 0; index < page.getEntryCount(); index++) {
-                    isOnPath |= collectAllVictimPaths(page.getChild(index), addresses);
-                }
-            }
-        }
-        return isOnPath && addresses.add(ref.address());
-    }
-
-    /** Consumes the keys below {@code end}, or all if that is null, and returns whether {@code ref} was added. */
-    private boolean collectVictimPaths(PageRef ref, byte @Nullable [] end, RowCursor keys, Set<Long> addresses) {
-        boolean isOnPath = writer.isVictim(ref);
-        if (ref.level() == 0) {
-            while (keys.isBelow(end)) {
-                keys.advanceRow();
-            }
-        } else if (keys.isBelow(end)) {
-            try (Page page = reader.readPage(ref, Access.UNCACHED)) {
-                while (keys.isBelow(end)) {
-                    int index = Math.max(0, page.findFloor(keys.copyKey()));
-                    byte[] childEnd = index + 1 == page.getEntryCount() ? end : page.copyKey(index + 1);
-                    isOnPath |= collectVictimPaths(page.getChild(index), childEnd, keys, addresses);
-                }
-            }
-        }
-        return isOnPath && addresses.add(ref.address());
-    }
 }

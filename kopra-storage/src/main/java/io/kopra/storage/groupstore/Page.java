@@ -1,12 +1,16 @@
 package io.kopra.storage.groupstore;
 
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
 import io.kopra.core.environment.CacheLines;
 import io.kopra.core.environment.GroupRows;
 import java.nio.ByteBuffer;
 
 /**
  * An immutable sorted array of entries. In an inner page, a key is the lowest of a child, and its value is a {@link PageRef}.
- * The keys precede all values, so that a search reads only the first cache lines.
+ * The keys precede all values, so that a search reads only the first cache lines. An entry whose tombstone bit is set
+ * is a tombstone if its value is empty, and otherwise has a pointer to its value.
  *
  * <pre>
  * page: entry count (2 bytes), a slot for each entry, a tombstone bit for each entry, the keys, the values
@@ -56,14 +60,16 @@ final class Page implements AutoCloseable {
             int valueBytes = getValueOffset(index + 1) - getValueOffset(index);
             if (getKeyOffset(index + 1) < getKeyOffset(index)
                     || valueBytes < 0
-                    || (level > 0 && valueBytes != PageRef.BYTES)) {
+                    || getValueOffset(index + 1) > getValueOffset(entryCount) || (level > 0 ? !isChildSize(index, valueBytes) : hasTombstoneBit(index) && valueBytes != 0 && valueBytes != PageRef.POINTER_BYTES)) {
                 return false;
             }
         }
         return true;
     }
 
-    int getEntryCount() {
+    private boolean isChildSize(int index, int valueBytes) { return valueBytes == PageRef.LEGACY_BYTES || (valueBytes > PageRef.LEGACY_BYTES && valueBytes == PageRef.measureRef(buffer, getValueOffset(index))); }
+
+int getEntryCount() {
         return entryCount;
     }
 
@@ -138,28 +144,36 @@ final class Page implements AutoCloseable {
         return Keys.copyBytes(buffer, offset, getKeyOffset(index + 1) - offset);
     }
 
-    /** Passes the value of an entry to {@code sink}, unless it is a tombstone. */
-    void readValue(int index, GroupRows.ValueSink sink) {
-        if (!isTombstone(index)) {
-            int offset = getValueOffset(index);
-            sink.acceptValue(buffer, offset, getValueOffset(index + 1) - offset);
-        }
-    }
+    /** Passes the value of an entry to {@code sink}, unless it is a tombstone or a pointer. */
+void readValue(int index, GroupRows.ValueSink sink) { if (!hasTombstoneBit(index)) { sink.acceptValue(buffer, getValueOffset(index), getInlineBytes(index)); } }
 
-    PageRef getChild(int index) {
-        return PageRef.decodeRef(buffer, getValueOffset(index));
-    }
+/** Returns the size of what the page itself has of an entry's value. */
+int getInlineBytes(int index) { return getValueOffset(index + 1) - getValueOffset(index); }
 
-    /** Makes an entry the current row of {@code cursor}. */
+/** Returns null unless the entry's value is outside the page. */
+@Nullable PageRef findPointer(int index) { return hasTombstoneBit(index) && getInlineBytes(index) > 0 ? PageRef.decodePointer(buffer, getValueOffset(index)) : null; }
+
+List<PageRef> listPointers() {
+List<PageRef> pointers = new ArrayList<>();
+for (int index = 0; index < entryCount; index++) { PageRef pointer = findPointer(index); if (pointer != null) { pointers.add(pointer); } }
+return pointers;
+}
+
+PageRef getChild(int index) { return PageRef.decodeRef(buffer, getValueOffset(index), getInlineBytes(index) > PageRef.LEGACY_BYTES, Keys.EMPTY); }
+
+/** Makes an entry the current row of {@code cursor}. */
     void loadRow(int index, RowCursor cursor) {
         cursor.buffer = buffer;
         cursor.keyOffset = getKeyOffset(index);
         cursor.keyBytes = getKeyOffset(index + 1) - cursor.keyOffset;
         cursor.valueOffset = getValueOffset(index);
-        cursor.valueBytes = isTombstone(index) ? RowCursor.TOMBSTONE : getValueOffset(index + 1) - cursor.valueOffset;
+        int inlineBytes = getValueOffset(index + 1) - cursor.valueOffset;
+boolean hasBit = hasTombstoneBit(index);
+cursor.valueBytes = hasBit && inlineBytes == 0 ? RowCursor.TOMBSTONE : inlineBytes;
+cursor.isPointer = hasBit && inlineBytes > 0;
     }
 
-    private boolean isTombstone(int index) {
+    boolean hasTombstoneBit(int index) {
         return (buffer.get(start + getTombstoneField(entryCount, index)) & getTombstoneMask(index)) != 0;
     }
 

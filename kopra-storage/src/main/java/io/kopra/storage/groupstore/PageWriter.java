@@ -1,5 +1,10 @@
 package io.kopra.storage.groupstore;
 
+import com.google.common.collect.Lists;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import io.kopra.storage.FileRange;
+import java.util.List;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -9,7 +14,8 @@ import java.util.stream.LongStream;
 final class PageWriter {
     private static final int EVICTIONS_PER_PREFETCH = 64;
 
-    private final PageReader reader;
+    final ValueWriter values;
+private final PageReader reader;
     private final CheckpointOutput output;
 
     private final RecordCodec codec = new RecordCodec();
@@ -20,16 +26,22 @@ final class PageWriter {
     private boolean cachesLeaves;
     private byte[] content = Keys.EMPTY;
     private int contentBytes;
-    private long leafBytes;
+    private @Nullable SweepRange sweep;
+boolean isMoving;
 
-    PageWriter(PageReader reader, CheckpointOutput output) {
+PageWriter(PageReader reader, CheckpointOutput output, GroupStoreSettings settings) {
         this.reader = reader;
-        this.output = output;
-    }
+        this.output = output; this.values = new ValueWriter(reader, this, output, settings); }
+
+GroupKey getGroup() { return group; }
+
+boolean isGroupActive() { return isGroupActive; }
+
+/** Returns null unless the erasure sweep is at the current group. */
+@Nullable SweepRange getSweep() { return sweep; }
 
     /** Names the owner of the next pages. A group {@code isActive} if it was written since the last checkpoint. */
-    void startGroup(GroupKey nextGroup, boolean isActive, GroupRoot root) {
-        group = nextGroup;
+    void startGroup(GroupKey nextGroup, boolean isActive, GroupRoot root, @Nullable SweepRange groupSweep) { group = nextGroup; sweep = groupSweep; values.startGroup(root.tree());
         isGroupActive = isActive;
         cachesLeaves = true;
         // At a follower only later checkpoints read the pages, and they can afford to decompress them.
@@ -54,12 +66,12 @@ final class PageWriter {
     }
 
     /** A page {@code isSplitOff} if it is full, and so is unlikely to be rewritten soon. */
-    PageRef finishPage(int level, int count, byte[] firstKey, boolean isSplitOff) throws IOException {
+    PageRef finishPage(int level, int count, int flags, byte[] keyFilter, byte[] firstKey, boolean isSplitOff) throws IOException {
         boolean isDelta = level == PageRef.DELTA_LEVEL;
         ByteBuffer record = codec.encodeRecord(content, contentBytes);
-        SegmentWriter segments = isDelta && isGroupActive ? output.deltaSegments() : selectTreeSegments();
+        SegmentWriter segments = isDelta && isGroupActive ? output.getWriter(CheckpointOutput.Kind.DELTAS) : selectTreeSegments();
         long address = segments.appendPage(record, group, isDelta ? null : firstKey);
-        leafBytes += level == 0 ? record.limit() : 0;
+        values.finishPage();
         boolean isNeededSoon = !isSplitOff && (level != 0 || cachesLeaves);
         if (isGroupActive && (level > 0 || !group.isShardLog()) && (isNeededSoon || reader.cache.hasSpareRoom())) {
             if (cachesRecords && record.limit() < contentBytes) {
@@ -68,65 +80,56 @@ final class PageWriter {
                 reader.cache.putEntry(address, content, contentBytes);
             }
         }
-        return new PageRef(address, record.limit(), contentBytes, level, count);
-    }
-
-    /** Returns the size of all new leaves so far, without those that were only moved. */
-    long getLeafBytes() {
-        return leafBytes;
+        return new PageRef(address, record.limit(), contentBytes, level, count, flags, address, keyFilter);
     }
 
     private SegmentWriter selectTreeSegments() {
-        return group.isShardLog() ? output.logSegments() : output.treeSegments();
-    }
+if (Tune.MOVED == 1 && (sweep != null || isMoving)) { return output.getWriter(CheckpointOutput.Kind.MOVED_TREES); }
+return output.getWriter(group.isShardLog() ? CheckpointOutput.Kind.SHARD_LOGS : CheckpointOutput.Kind.TREES); }
 
-    boolean isVictim(PageRef ref) {
-        return !output.victimNumbers().isEmpty() && output.victimNumbers().contains(ref.getSegmentNumber());
-    }
+/** Copies the record of a leaf without pointers, and returns the new reference. */
+PageRef copyLeaf(PageRef ref, byte[] firstKey) throws IOException {
+return ref.moveToAddress(selectTreeSegments().appendPage(reader.readRecord(ref), group, firstKey));
+}
 
-    /** Moves a tree page if it is in a victim, without decompressing it, and returns its reference. */
-    PageRef evacuatePage(PageRef ref, byte[] firstKey) throws IOException {
-        if (!isVictim(ref)) {
-            return ref;
-        }
-        Segment victim = reader.segments.getSegment(ref);
-        victim.readAhead(ref.getOffset(), ref.storedBytes());
-        ByteBuffer record = victim.readRecord(ref.getOffset(), ref.storedBytes());
-        long address = selectTreeSegments().appendPage(record, group, firstKey);
-        try (PinnedBytes cached = reader.cache.findEntry(ref.address(), false)) {
-            if (cached != null) {
-                reader.cache.putEntry(
-                        address,
-                        Keys.copyBytes(cached.buffer(), cached.offset(), cached.sizeBytes()),
-                        cached.sizeBytes());
-            }
-        }
-        freePage(ref);
-        return ref.moveToAddress(address);
-    }
+/** Caches the content of {@code ref} under {@code newAddress} instead, if it is cached. */
+void moveCacheEntry(PageRef ref, long newAddress) {
+try (PinnedBytes cached = reader.cache.findEntry(ref.address(), false)) {
+if (cached != null) { reader.cache.putEntry(newAddress, Keys.copyBytes(cached.buffer(), cached.offset(), cached.sizeBytes()), cached.sizeBytes()); obsoleteAddresses.add(ref.address()); }
+}
+}
 
-    /** Records that the new checkpoint does not refer to the page. Older ones can still read it. */
-    void freePage(PageRef ref) {
-        reader.segments.countStep();
-        reader.segments.getSegment(ref).freedBytes.addAndGet(ref.storedBytes());
-        if (reader.cache.mayContain(ref.address())) {
-            obsoleteAddresses.add(ref.address());
-        }
-    }
+/** Records that the new checkpoint does not refer to {@code page} and its values. Older ones can still read them. */
+void freePage(PageRef ref, Page page) {
+if (ref.level() <= 0 && ref.hasFlag(PageRef.HAS_POINTERS)) {
+for (PageRef value : page.listPointers()) { reader.segments.getSegment(value).freedBytes.addAndGet(value.storedBytes()); }
+}
+freeRecord(ref);
+}
 
-    /** Reads only inner pages. */
-    void freeSubtree(PageRef ref) {
-        if (ref.level() > 0) {
-            try (Page page = reader.readPage(ref, Access.UNCACHED)) {
-                for (int index = 0; index < page.getEntryCount(); index++) {
-                    freeSubtree(page.getChild(index));
-                }
-            }
-        }
-        freePage(ref);
-    }
+/** Frees a tree or a delta. It reads only inner pages and pages with pointers. */
+void freeSubtree(PageRef ref) {
+if (!hasReferences(ref)) { freeRecord(ref); return; }
+try (Page page = reader.readPage(ref, Access.UNCACHED)) {
+if (ref.level() > 0) {
+for (List<PageRef> children : Lists.partition(IntStream.range(0, page.getEntryCount()).mapToObj(page::getChild).toList(), FileRange.MAX_BATCH_SIZE)) {
+reader.readAhead(children.stream().filter(PageWriter::hasReferences).toList());
+children.forEach(this::freeSubtree);
+}
+}
+freePage(ref, page);
+}
+}
 
-    /** Removes the freed pages from the cache. Called once, after the checkpoint is published. */
+static boolean hasReferences(PageRef ref) { return ref.level() > 0 || ref.hasFlag(PageRef.HAS_POINTERS); }
+
+private void freeRecord(PageRef ref) {
+reader.segments.countStep();
+reader.segments.getSegment(ref).freedBytes.addAndGet(ref.storedBytes());
+if (reader.cache.mayContain(ref.address())) { obsoleteAddresses.add(ref.address()); }
+}
+
+/** Removes the freed pages from the cache. Called once, after the checkpoint is published. */
     void evictFreedPages() {
         long[] addresses = obsoleteAddresses.build().toArray();
         for (int start = 0; start < addresses.length; start += EVICTIONS_PER_PREFETCH) {

@@ -1,13 +1,14 @@
 package io.kopra.storage.groupstore;
 
+import java.util.ArrayList;
 import com.google.common.hash.PrimitiveSink;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Describes a range of a group's rows without reading a leaf. A page never changes and its address is never reused, so the
- * addresses of the leaves, with the newer rows above them, determine the rows.
+ * Describes a range of a group's rows without reading a leaf. An address is never reused, so the
+ * {@linkplain PageRef#origin origins} of the leaves, with the newer rows above them, determine the rows.
  */
 record RangeVersion(PageReader reader, KeyRange range, PrimitiveSink sink) {
     private enum Tag {
@@ -15,8 +16,7 @@ record RangeVersion(PageReader reader, KeyRange range, PrimitiveSink sink) {
         DELETED_RANGE,
         ROW,
         TOMBSTONE,
-        LEAF
-    }
+        POINTER, VALUE, LEAF }
 
     void describeRows(List<MemtableRows> memtables, GroupRoot root) {
         putFields(Tag.BOUNDS, range.start(), range.end());
@@ -29,26 +29,29 @@ record RangeVersion(PageReader reader, KeyRange range, PrimitiveSink sink) {
             }
         }
         reader.readAhead(root.listTopPages());
-        try (MergeCursor changes = new MergeCursor(memtables, false)) {
+        List<PageRef> values = new ArrayList<>();
+try (MergeCursor changes = new MergeCursor(memtables, false)) {
             root.deltas()
                     .forEach(delta ->
                             changes.addOlderLayer(new TreeCursor(reader, Access.UNCACHED, delta, false, null)));
             for (changes.seekKey(range.start()); changes.isBelow(range.end()); changes.advanceRow()) {
                 if (changes.isTombstone()) {
                     putFields(Tag.TOMBSTONE, changes.copyKey());
-                } else {
+                } else if (changes.isPointer) { putFields(Tag.POINTER, changes.copyKey()); values.add(changes.getPointer()); } else {
                     putFields(Tag.ROW, changes.copyKey(), changes.copyValueBytes());
                 }
             }
         }
-        if (root.tree() != null) {
+        reader.readAhead(values);
+for (PageRef pointer : values) { try (PinnedBytes value = reader.readContent(pointer, Access.UNCACHED)) { putFields(Tag.VALUE, Keys.copyBytes(value.buffer(), value.offset(), value.sizeBytes())); } }
+if (root.tree() != null) {
             describeSubtree(root.tree());
         }
     }
 
     private void describeSubtree(PageRef subtree) {
         if (subtree.level() == 0) {
-            putFields(Tag.LEAF, Longs.toByteArray(subtree.address()));
+            putFields(Tag.LEAF, Longs.toByteArray(subtree.origin()));
             return;
         }
         try (Page page = reader.readPage(subtree, Access.UNCACHED)) {

@@ -1,5 +1,6 @@
 package io.kopra.storage.groupstore;
 
+import io.kopra.api.Limits;
 import com.google.common.collect.Lists;
 import io.kopra.storage.FileRange;
 import java.nio.ByteBuffer;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The records that one thread has read in batches, before it needs them. They stay outside the cache. */
 final class ReadAheadBuffer {
     /** The most that one call of {@link #readRecords} reads. */
-    static final int MAX_BATCH_BYTES = 1 << 20;
+    static final int MAX_BATCH_BYTES = Limits.MAX_VALUE_BYTES + RecordCodec.HEADER_BYTES;
     /** Records that are at most this far apart share a read. */
     private static final int MAX_GAP_BYTES = 8 << 10;
 

@@ -17,9 +17,9 @@ final class RootIndex {
     private static final int FIRST_CHECKPOINT_FIELD = 0;
     private static final int KEY_LENGTH_FIELD = 4;
     private static final int ROOT_LENGTH_FIELD = 6;
-    private static final int PREVIOUS_LENGTH_FIELD = 7;
-    private static final int HEADER_BYTES = 8;
-    private static final byte UNKNOWN_LENGTH = -1;
+    private static final int PREVIOUS_LENGTH_FIELD = 8;
+    private static final int HEADER_BYTES = 10;
+    private static final short UNKNOWN_LENGTH = -1;
 
     private static final int ROOTS_PER_PRELOAD_STEP = 16_384;
 
@@ -117,10 +117,7 @@ final class RootIndex {
                 if (entry != null) {
                     ByteBuffer buffer = entry.buffer();
                     int offset = entry.offset() + HEADER_BYTES + buffer.getShort(entry.offset() + KEY_LENGTH_FIELD);
-                    int endOffset = offset + buffer.get(entry.offset() + ROOT_LENGTH_FIELD);
-                    for (; offset < endOffset; offset += PageRef.BYTES) {
-                        addresses[addressCount++] = buffer.getLong(offset);
-                    }
+                    addressCount = GroupRoot.decodeAddresses(buffer, offset, buffer.getShort(entry.offset() + ROOT_LENGTH_FIELD), addresses, addressCount);
                 }
             }
         }
@@ -152,11 +149,11 @@ final class RootIndex {
             }
             int firstCheckpoint = buffer.getInt(start + FIRST_CHECKPOINT_FIELD);
             int rootOffset = start + HEADER_BYTES + keyBytes;
-            int rootBytes = buffer.get(start + ROOT_LENGTH_FIELD);
+            int rootBytes = buffer.getShort(start + ROOT_LENGTH_FIELD);
             if (checkpointNumber >= firstCheckpoint) {
                 return GroupRoot.decodeRoot(buffer, rootOffset, rootBytes);
             }
-            int previousBytes = buffer.get(start + PREVIOUS_LENGTH_FIELD);
+            int previousBytes = buffer.getShort(start + PREVIOUS_LENGTH_FIELD);
             return checkpointNumber == firstCheckpoint - 1 && previousBytes != UNKNOWN_LENGTH
                     ? GroupRoot.decodeRoot(buffer, rootOffset + rootBytes, previousBytes)
                     : null;
@@ -169,8 +166,8 @@ final class RootIndex {
         ByteBuffer.wrap(entry)
                 .putInt(firstCheckpoint)
                 .putShort(Shorts.checkedCast(group.bytes().length))
-                .put(SignedBytes.checkedCast(root.length))
-                .put(previousRoot == null ? UNKNOWN_LENGTH : SignedBytes.checkedCast(previous.length))
+                .putShort(Shorts.checkedCast(root.length))
+                .putShort(previousRoot == null ? UNKNOWN_LENGTH : Shorts.checkedCast(previous.length))
                 .put(group.bytes())
                 .put(root)
                 .put(previous);

@@ -23,6 +23,8 @@ abstract class RowCursor implements AutoCloseable {
     int keyBytes;
     int valueOffset;
     int valueBytes;
+/** The value is an encoded pointer, which only a page can have. */
+boolean isPointer;
 
     /** The number of deleted keys that the cursor has passed. */
     int skippedCount;
@@ -44,7 +46,9 @@ abstract class RowCursor implements AutoCloseable {
         return valueBytes == TOMBSTONE;
     }
 
-    final int compareKey(byte[] key) {
+    final PageRef getPointer() { return PageRef.decodePointer(buffer, valueOffset); }
+
+final int compareKey(byte[] key) {
         return Keys.compareKeys(buffer, keyOffset, keyBytes, key);
     }
 

@@ -15,11 +15,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A file of page records. One checkpoint writes it, and it never changes afterwards. */
+/** A file of the records of pages or values. One checkpoint writes it, and it never changes afterwards. */
 final class Segment {
     private static final String NAME_PREFIX = "pages-";
     private static final Pattern NAME_PATTERN = Pattern.compile(NAME_PREFIX + "[0-9]{1,10}");
-    private static final int READ_BUFFER_BYTES = 64 << 10;
+    static final int READ_BUFFER_BYTES = 64 << 10;
     private static final ThreadLocal<ByteBuffer> READ_BUFFERS =
             ThreadLocal.withInitial(() -> BlockBuffer.allocateBlocks(READ_BUFFER_BYTES));
 
@@ -31,7 +31,7 @@ final class Segment {
     /** What the checkpoint in progress has freed. */
     final AtomicInteger freedBytes = new AtomicInteger();
 
-    SegmentUsage usage = new SegmentUsage(0, 0, 0, 0);
+    SegmentUsage usage = new SegmentUsage(0, 0, 0, 0, 0);
 
     /** The first checkpoint that no longer refers to the segment. */
     int endCheckpoint = Integer.MAX_VALUE;
@@ -43,17 +43,7 @@ final class Segment {
     /** Negative until it has been read. */
     private int summaryContentBytes = -1;
 
-    /** A copy of a part of the file, which starts at {@code offset}. */
-    private record Window(int offset, ByteBuffer bytes) {
-        static final Window EMPTY = new Window(0, ByteBuffer.allocate(0));
-
-        boolean containsRange(int start, int end) {
-            return start >= offset && end <= offset + bytes.limit();
-        }
-    }
-
-    /** Null unless the segment is being read in order. */
-    private volatile @Nullable Window readAheadWindow;
+    
 
     private boolean needsErasure;
 
@@ -80,20 +70,6 @@ final class Segment {
         return file;
     }
 
-    /** A checkpoint visits the groups in the order in which an earlier one wrote them, so it reads a victim nearly in order. */
-    void setReadAhead(boolean isEnabled) {
-        readAheadWindow = isEnabled ? Window.EMPTY : null;
-    }
-
-    /** Loads a page's record together with those that follow it, if reading ahead is enabled. */
-    void readAhead(int offset, int sizeBytes) throws IOException {
-        Window window = readAheadWindow;
-        if (window != null && sizeBytes <= READ_BUFFER_BYTES / 2 && !window.containsRange(offset, offset + sizeBytes)) {
-            ByteBuffer bytes = readPrefix(offset, usage.pageBytes());
-            readAheadWindow = new Window(offset, ByteBuffer.wrap(Keys.copyBytes(bytes, 0, bytes.limit())));
-        }
-    }
-
     /** Returns a verified record, which is valid until the thread's next call. */
     ByteBuffer readRecord(int offset, int sizeBytes) throws IOException {
         ByteBuffer record = readRange(offset, sizeBytes);
@@ -103,10 +79,7 @@ final class Segment {
 
     private ByteBuffer readRange(int offset, int sizeBytes) throws IOException {
         int end = offset + sizeBytes;
-        Window window = readAheadWindow;
-        ByteBuffer record = window != null && window.containsRange(offset, end)
-                ? ByteBuffer.wrap(Keys.copyBytes(window.bytes(), offset - window.offset(), sizeBytes))
-                : readPrefix(offset, end);
+        ByteBuffer record = readPrefix(offset, end);
         if (record.limit() < sizeBytes) {
             record = ByteBuffer.allocate(sizeBytes).put(record);
             while (record.hasRemaining()) {

@@ -135,10 +135,7 @@ final class SegmentSet implements Closeable {
         segmentsByNumber.values().forEach(segment -> segment.setNeedsErasure(value));
     }
 
-    /** Extends the erasure to the new segments, because hidden rows may have moved there. */
-    void extendErasure() {
-        newSegments.forEach(segment -> segment.setNeedsErasure(true));
-    }
+    int getLastNumber() { return lastNumber; }
 
     boolean hasUnerasedFile() {
         return !orphanNumbers.isEmpty() || segmentsByNumber.values().stream().anyMatch(Segment::needsErasure);

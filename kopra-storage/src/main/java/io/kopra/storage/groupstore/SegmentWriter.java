@@ -1,5 +1,6 @@
 package io.kopra.storage.groupstore;
 
+import com.google.common.primitives.Ints;
 import io.kopra.storage.wal.WalFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,6 +24,7 @@ final class SegmentWriter {
     private SegmentSummary summary = new SegmentSummary();
     private int writtenBytes;
     private int syncedBytes;
+private long pointerPageBytes;
 
     /** {@code buffer} consists of aligned blocks. */
     SegmentWriter(SegmentSet segments, ByteBuffer buffer, int segmentBytes, int checkpointNumber, long creationMillis) {
@@ -35,10 +37,17 @@ final class SegmentWriter {
 
     /** Returns the address of the record. {@code firstKey} is null for a delta. */
     synchronized long appendPage(ByteBuffer record, GroupKey group, byte @Nullable [] firstKey) throws IOException {
-        if (segment == null) {
-            segment = segments.createSegment(checkpointNumber);
-        }
         summary.addPage(group, firstKey);
+return appendListedRecord(record); }
+
+/** Returns the address of the record. See {@link SegmentUsage} for {@code addedPointerPageBytes}. */
+synchronized long appendValue(ByteBuffer record, GroupKey group, byte[] key, int addedPointerPageBytes) throws IOException {
+summary.addValue(group, key);
+pointerPageBytes += addedPointerPageBytes;
+return appendListedRecord(record); }
+
+private long appendListedRecord(ByteBuffer record) throws IOException {
+if (segment == null) { segment = segments.createSegment(checkpointNumber); }
         long address = appendRecord(segment, record);
         if (writtenBytes + buffer.position() >= segmentBytes
                 || summary.getSizeBytes() >= SegmentSummary.computeMaxBytes(segmentBytes)) {
@@ -61,7 +70,7 @@ final class SegmentWriter {
         int pageBytes = writtenBytes + buffer.position();
         byte[] content = summary.encodeSummary();
         ByteBuffer record = new RecordCodec().encodeRecord(content, content.length);
-        finished.usage = new SegmentUsage(pageBytes, record.limit(), pageBytes, creationMillis);
+        finished.usage = new SegmentUsage(pageBytes, record.limit(), pageBytes, creationMillis, Ints.saturatedCast(pointerPageBytes));
         appendRecord(finished, record);
         buffer.put(new byte[-buffer.position() & (WalFile.BLOCK_BYTES - 1)]);
         writeBuffer(finished);
@@ -72,6 +81,7 @@ final class SegmentWriter {
         summary = new SegmentSummary();
         writtenBytes = 0;
         syncedBytes = 0;
+pointerPageBytes = 0;
     }
 
     private long appendRecord(Segment target, ByteBuffer record) throws IOException {

@@ -41,8 +41,11 @@ final class SpaceBudget {
     }
 
     /** Returns whether the checkpoint of {@code memtable} leaves the space that cleaning needs afterwards. */
-    boolean hasSpaceFor(Memtable memtable) {
-        return estimateRewrittenBytes(memtable.getRowWriteCount()) + memtable.getPublishedBytes()
+    boolean hasSpaceFor(Memtable memtable) { return hasSpaceFor(memtable, 0); }
+
+/** Also counts a step of the sweep, which may end with the fold of a group. */
+boolean hasSpaceFor(Memtable memtable, long sweepBytes) {
+        return estimateRewrittenBytes(memtable.getRowWriteCount()) + memtable.getPublishedBytes() + 2 * sweepBytes
                 <= freeBytes.getAsLong() - getCleaningBytes();
     }
 
@@ -57,7 +60,10 @@ final class SpaceBudget {
         return Math.max(getMinBudgetBytes(), spareBytes / SPARE_BYTES_PER_CHECKPOINT_BYTE);
     }
 
-    /** Returns what a checkpoint can write and still leave the space that cleaning needs, once {@code victims} are deleted. */
+    /** Returns the budget of a checkpoint's {@link Victims}. */
+long computePointerPageBytes() { return Math.min(computeStepBytes(), 2L * settings.memtableBytes()); }
+
+/** Returns what a checkpoint can write and still leave the space that cleaning needs, once {@code victims} are deleted. */
     long computeMaxBytes(List<Segment> victims) {
         long victimBytes = victims.stream()
                 .mapToLong(victim -> victim.usage.getFileBytes())
@@ -76,19 +82,14 @@ final class SpaceBudget {
                 .filter(segment ->
                         segment.usage.getGarbageBytes() > segment.usage.pageBytes() / MAX_PAGE_BYTES_PER_GARBAGE_BYTE)
                 .sorted(Comparator.comparingDouble(
-                        segment -> (double) segment.usage.liveBytes() / segment.usage.pageBytes()))
+                        segment -> segment.usage.computeCostPerFreedByte()))
                 .toList();
         long remainingBytes = Math.min(computeWritableBytes() / 8 * 7, getCleaningBytes());
         List<Segment> victims = new ArrayList<>();
         for (Segment candidate : candidates) {
-            // An erasure would have to rewrite the pages of an erased segment again if they joined those of an unerased
-            // one.
-            if (!victims.isEmpty()
-                    && candidate.needsErasure() != victims.getFirst().needsErasure()) {
-                continue;
-            }
-            if (candidate.usage.liveBytes() <= remainingBytes) {
-                remainingBytes -= candidate.usage.liveBytes();
+            
+            if (candidate.usage.estimateMovedBytes() <= remainingBytes) {
+                remainingBytes -= candidate.usage.estimateMovedBytes();
                 victims.add(candidate);
             } else if (!victims.isEmpty()) {
                 break;

@@ -15,7 +15,7 @@ public final class StoredSizeCounter {
     private static final GroupStoreSettings SETTINGS = GroupStoreSettings.fromMemory(1 << 20);
 
     /** A root in the index, with its entry's header. The key is counted apart. */
-    private static final int ROOT_BYTES = PageRef.BYTES + 16;
+    private static final int ROOT_BYTES = PageRef.LEGACY_BYTES + 18;
 
     private final SegmentWriter segmentWriter;
     private final PageWriter pageWriter;
@@ -30,7 +30,7 @@ public final class StoredSizeCounter {
                 segments, BlockBuffer.allocateBlocks(WalFile.BLOCK_BYTES), SETTINGS.segmentBytes(), 1, 0);
         pageWriter = new PageWriter(
                 reader,
-                new CheckpointOutput(segmentWriter, segmentWriter, segmentWriter, Set.of(), false, new FoldBudget(0)));
+                CheckpointOutput.createOutput(_ -> segmentWriter, new Victims(List.of(), 0), false), SETTINGS);
         builder = new TreeBuilder(reader, pageWriter, SETTINGS.pageBytes());
     }
 
@@ -40,7 +40,7 @@ public final class StoredSizeCounter {
         if (!nextGroupKey.equals(groupKey)) {
             PageRef _ = builder.finishTree();
             groupKey = nextGroupKey;
-            pageWriter.startGroup(new GroupKey(nextGroupKey.toByteArray()), false, GroupRoot.EMPTY);
+            pageWriter.startGroup(new GroupKey(nextGroupKey.toByteArray()), false, GroupRoot.EMPTY, null);
             // A compaction of the index has each root twice.
             byteCount += 2L * (nextGroupKey.size() + ROOT_BYTES);
         }

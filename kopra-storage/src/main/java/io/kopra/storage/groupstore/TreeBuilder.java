@@ -15,33 +15,83 @@ final class TreeBuilder {
 
     final PageReader reader;
     final PageWriter writer;
-    private final int targetPageBytes;
-    private final int maxPageBytes;
+    private final int pageBytes;
+/** Only holds a row. */
+private final RowCursor copiedRow = new MergeCursor(List.of(), false);
 
     /** By level, the entries that are in no page yet. Those of a lower level follow those of a higher one. */
     private final List<PageBuilder> levels = new ArrayList<>();
 
-    TreeBuilder(PageReader reader, PageWriter writer, int targetPageBytes) {
+    private boolean writesSmallLeaves;
+
+TreeBuilder(PageReader reader, PageWriter writer, int pageBytes) {
         this.reader = reader;
         this.writer = writer;
-        this.targetPageBytes = targetPageBytes;
-        this.maxPageBytes = targetPageBytes + targetPageBytes / 2;
-    }
+        this.pageBytes = pageBytes; }
+
+/** A scattered change rewrites a whole leaf, so leaves that get such changes are half as large as those that are only appended to. */
+void setWritesSmallLeaves(boolean value) { writesSmallLeaves = value; }
+
+private int getTargetBytes(int level) { return level == 0 && writesSmallLeaves ? pageBytes * Tune.LP / 8 : pageBytes; }
+
+private int getMaxBytes(int level) { return getTargetBytes(level) * 3 / 2; }
 
     void addRow(RowCursor row) throws IOException {
-        getLevel(0).addRow(row);
+        writer.values.addRow(row, getLevel(0));
         splitLevel(0);
     }
 
     void addRow(ByteString key, ByteString value) throws IOException {
-        getLevel(0).addRow(key, value);
-        splitLevel(0);
+        copiedRow.buffer = key.concat(value).asReadOnlyByteBuffer().slice();
+copiedRow.keyOffset = 0; copiedRow.keyBytes = key.size(); copiedRow.valueOffset = key.size(); copiedRow.valueBytes = value.size(); copiedRow.isPointer = false;
+addRow(copiedRow);
     }
 
-    void addRows(Page leaf, int startIndex, int endIndex) throws IOException {
-        getLevel(0).addEntries(leaf, startIndex, endIndex);
-        splitLevel(0);
-    }
+    /** Also separates the large values of a legacy leaf. */
+void addRows(Page leaf, int startIndex, int endIndex) throws IOException {
+        int runStart = startIndex;
+for (int index = startIndex; index < endIndex; index++) {
+if (writer.values.separatesValue(0, leaf.getInlineBytes(index))) {
+getLevel(0).addEntries(leaf, runStart, index);
+leaf.loadRow(index, copiedRow);
+addRow(copiedRow);
+runStart = index + 1;
+}
+}
+getLevel(0).addEntries(leaf, runStart, endIndex); splitLevel(0); }
+
+/** Adds a copy of a leaf, whose keys are below {@code end}, without the rows that {@code newerRows} hide. */
+void moveLeaf(PageRef ref, byte @Nullable [] end, RowCursor newerRows) throws IOException {
+flushLevel(0);
+PageBuilder pending = getLevel(0);
+writer.startLeaf(ref);
+writer.isMoving = true;
+try (Page leaf = reader.readPage(ref, Access.UNCACHED)) {
+int runStart = 0;
+for (newerRows.seekKey(leaf.copyKey(0)); newerRows.isBelow(end); newerRows.advanceRow()) {
+int hiddenIndex = leaf.searchKey(newerRows.copyKey());
+if (hiddenIndex >= 0) { pending.addEntries(leaf, runStart, hiddenIndex); runStart = hiddenIndex + 1; }
+}
+writer.freePage(ref, leaf);
+boolean isUnchanged = runStart == 0;
+if (isUnchanged && !ref.hasFlag(PageRef.HAS_POINTERS)) {
+PageRef copy = writer.copyLeaf(ref, leaf.copyKey(0));
+writer.moveCacheEntry(ref, copy.address());
+writer.isMoving = false;
+addChild(leaf.copyKey(0), copy);
+return;
+}
+pending.addEntries(leaf, runStart, leaf.getEntryCount());
+if (pending.getEntryCount() == 0) {
+// A group with deltas must have a tree. They hide this row too.
+pending.addRow(ByteString.copyFrom(leaf.copyKey(0)), ByteString.EMPTY);
+}
+byte[] firstKey = pending.copyFirstKey();
+PageRef copy = pending.writePage(pending.getEntryCount(), writer);
+writer.isMoving = false;
+addChild(firstKey, isUnchanged ? copy.inheritOrigin(ref) : copy);
+}
+}
 
     /**
      * Returns whether the pending entries up to {@code level} can become pages with enough children. Otherwise, the caller
@@ -68,12 +118,11 @@ final class TreeBuilder {
         PageBuilder pending = getLevel(level);
         if (wouldMergePage(subtree)) {
             try (Page page = reader.readPage(subtree, Access.UNCACHED)) {
-                pending.addEntries(page, 0, page.getEntryCount());
-            }
-            writer.freePage(subtree);
+                if (level == 0) { addRows(page, 0, page.getEntryCount()); } else { pending.addEntries(page, 0, page.getEntryCount()); }
+writer.freePage(subtree, page); }
         } else {
             flushLevel(level);
-            addChild(firstKey, writer.evacuatePage(subtree, firstKey));
+            addChild(firstKey, subtree);
         }
     }
 
@@ -82,16 +131,16 @@ final class TreeBuilder {
         PageBuilder pending = getLevel(page.level());
         int pendingBytes = pending.measurePage(pending.getEntryCount());
         return pending.getEntryCount() > 0
-                && pendingBytes < targetPageBytes / 4
-                && pendingBytes + page.pageBytes() <= maxPageBytes;
+                && pendingBytes < getTargetBytes(page.level()) / 4
+                && pendingBytes + page.pageBytes() <= getMaxBytes(page.level());
     }
 
     /** Returns whether {@code leaf} has one row that is too large to share a page with any other. */
     boolean isOversizedLeaf(PageRef leaf) {
-        return leaf.count() == 1 && leaf.pageBytes() > maxPageBytes;
+        return leaf.count() == 1 && leaf.pageBytes() > getMaxBytes(1);
     }
 
-    /** Adds a run of the children of {@code parent}, which has {@code level}. None of them may be in a victim. */
+    /** Adds a run of the children of {@code parent}, which has {@code level}.  */
     void addChildren(Page parent, int level, int startIndex, int endIndex) throws IOException {
         for (int lower = 0; lower < level; lower++) {
             flushLevel(lower);
@@ -128,9 +177,9 @@ final class TreeBuilder {
     private void splitLevel(int level) throws IOException {
         PageBuilder pending = getLevel(level);
         int minCount = level == 0 ? 1 : MIN_CHILD_COUNT;
-        while (pending.getEntryCount() >= 2 * minCount && pending.measurePage(pending.getEntryCount()) > maxPageBytes) {
+        while (pending.getEntryCount() >= 2 * minCount && pending.measurePage(pending.getEntryCount()) > getMaxBytes(level)) {
             int count = minCount;
-            while (count + minCount < pending.getEntryCount() && pending.measurePage(count + 1) <= targetPageBytes) {
+            while (count + minCount < pending.getEntryCount() && pending.measurePage(count + 1) <= getTargetBytes(level)) {
                 count++;
             }
             addChild(pending.copyFirstKey(), pending.writePage(count, writer));

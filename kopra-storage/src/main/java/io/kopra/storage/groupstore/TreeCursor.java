@@ -8,10 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Iterates over a B-tree, or over a delta, which is like a tree of one leaf. It pins the pages of its current path. */
 final class TreeCursor extends RowCursor {
-    /** A request's first miss reads one more leaf, since a page of rows often spans two. */
-    private static final int FIRST_REQUEST_ROW_COUNT = 1;
+    /** A scan does not know its limit. This covers a typical page of a list, wherever in its leaf that starts. */
+private static final int FIRST_REQUEST_ROW_COUNT = 50;
 
-    private static final int READ_AHEAD_GROWTH_FACTOR = 4;
+    private static final int MAX_BYTES_PER_ROW = Limits.MAX_PAGE_BYTES / Limits.DEFAULT_PAGE_ROWS;
+private static final int READ_AHEAD_GROWTH_FACTOR = 4;
 
     private final PageReader reader;
     private final Access access;
@@ -108,7 +109,7 @@ final class TreeCursor extends RowCursor {
                 index >= 0
                         && index < parent.getEntryCount()
                         && rowCount < readAheadRowCount
-                        && pageBytes < Limits.MAX_PAGE_BYTES;
+                        && pageBytes < Math.min(Limits.MAX_PAGE_BYTES, readAheadRowCount * MAX_BYTES_PER_ROW);
                 index += step) {
             if (exitBound != null
                     && (isReverse

@@ -1,5 +1,6 @@
 package io.kopra.storage.groupstore;
 
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.kopra.storage.wal.BlockBuffer;
 import io.kopra.storage.wal.WalFile;
@@ -29,8 +30,8 @@ final class StoredPages {
         batch = fixture.index.startBatch();
         writer = new PageWriter(
                 reader,
-                new CheckpointOutput(segmentWriter, segmentWriter, segmentWriter, Set.of(), false, new FoldBudget(0)));
-        writer.startGroup(group, false, GroupRoot.EMPTY);
+                CheckpointOutput.createOutput(_ -> segmentWriter, new Victims(List.of(), 0), false), fixture.settings);
+        writer.startGroup(group, false, GroupRoot.EMPTY, null);
     }
 
     PageRef readTree() {

@@ -1,5 +1,6 @@
 package io.kopra.storage.groupstore;
 
+import io.kopra.storage.TestBatches;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -108,12 +109,18 @@ class TreeShapeTest {
     @Test
     void keepsSegmentWithLivePageThatItsSummaryOmits() throws IOException {
         StoredPages pages = new StoredPages(fixture, GROUP_KEY);
-        pages.writer.startGroup(new GroupKey(StoreKeys.encodeGroupKey(2, "other")), false, GroupRoot.EMPTY);
-        pages.commitRoot(new GroupRoot(List.of(), pages.writeLeaf(createKey(0), createValue(0))));
-        rowIndexes.add(0);
+        pages.writer.startGroup(new GroupKey(StoreKeys.encodeGroupKey(2, "other")), false, GroupRoot.EMPTY, null);
+PageRef unlistedLeaf = pages.writeLeaf(createKey(0), createValue(0));
+PageRef garbageLeaf = pages.writeLeaf(createKey(1), TestBatches.createValue(1, 2 << 20));
+PageBuilder parent = new PageBuilder(1);
+parent.addChild(createKey(0).toByteArray(), unlistedLeaf);
+parent.addChild(createKey(1).toByteArray(), garbageLeaf);
+pages.commitRoot(new GroupRoot(List.of(), parent.writePage(2, pages.writer)));
+rowIndexes.add(0);
+deleteRows(1, 2);
+fixture.store.writeCheckpoint();
 
-        fixture.store.startErasure();
-        assertThatThrownBy(() -> fixture.runMaintenanceAfter(Duration.ZERO, false))
+assertThatThrownBy(() -> fixture.runMaintenanceAfter(CleaningPolicy.MIN_AGE, false))
                 .hasMessageContaining("Wrong live size");
 
         fixture.openStore();
@@ -122,7 +129,7 @@ class TreeShapeTest {
 
     @Test
     void refusesLevelThatDoesNotFitAReference() {
-        assertThatThrownBy(() -> new PageRef(0, 0, 0, 255, 0).encodeRef(ByteBuffer.allocate(PageRef.BYTES)))
+        assertThatThrownBy(() -> new PageRef(0, 0, 0, 255, 0).encodeRef(ByteBuffer.allocate(PageRef.LEGACY_BYTES + 1)))
                 .hasMessageContaining("level=255");
     }
 

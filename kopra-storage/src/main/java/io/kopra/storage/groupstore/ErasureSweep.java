@@ -1,0 +1,107 @@
+package io.kopra.storage.groupstore;
+
+import java.io.IOException;
+import com.google.protobuf.ByteString;
+import com.google.common.primitives.Ints;
+import java.util.Objects;
+/**
+ * The position and the pace of the sweep that rewrites every group, in key order, once in each erasure period. A whole pass empties
+ * all segments that are older than its start. No checkpoint copies a hidden row, so those segments have the only copies of old values.
+ */
+final class ErasureSweep {
+    /** In {@link IndexTable#SEGMENTS}, after all segment numbers. */
+    private static final byte[] POSITION_KEY = Ints.toByteArray(-1);
+    /** A segment of this age, in periods, shows that the sweep is behind, as after an upgrade, an import or a stop. */
+    private static final double LATE_AGE = 1.1;
+
+    private static final int LATE_SPEED_FACTOR = 5;
+    /** From this age on, the sweep is not paced. */
+    private static final double OVERDUE_AGE = LATE_AGE + 1.0 / LATE_SPEED_FACTOR;
+
+    private static final int MIN_STEPS_PER_PASS = 16;
+    private static final int MAX_STEP_MEMTABLES = 4;
+
+    /** What one checkpoint sweeps. Its writer advances the fields. */
+    static final class Step {
+        /** A group key and a row key, or empty at the start and the end of a pass. */
+        ByteString position;
+
+        long remainingBytes;
+        private final long maxBytes;
+        private final int lastOldNumber;
+
+        private Step(ByteString position, long maxBytes, int lastOldNumber) {
+            this.position = position;
+            this.remainingBytes = maxBytes;
+            this.maxBytes = maxBytes;
+            this.lastOldNumber = lastOldNumber;
+        }
+
+        /** Returns whether this finished step has ended a pass that must have emptied {@code segment}. */
+        boolean hasEmptied(Segment segment) {
+            return position.isEmpty() && segment.number <= lastOldNumber;
+        }
+
+        void writePosition(IndexStore.Batch batch) throws IOException {
+            batch.writeValue(IndexTable.SEGMENTS, POSITION_KEY, position.isEmpty() ? null : position.toByteArray());
+        }
+    }
+
+    private final GroupStoreSettings settings;
+    private final SegmentSet segments;
+    private ByteString position;
+    /** The last segment from before the running pass, or 0 if an earlier process has started that. */
+    private int lastOldNumber;
+    /** How far the sweep is behind its pace. */
+    private double dueBytes;
+
+    private long lastPlanMillis;
+    private boolean isLate;
+
+    ErasureSweep(GroupStoreSettings settings, SegmentSet segments, IndexStore.View view, long nowMillis) {
+        this.settings = settings;
+        this.segments = segments;
+        this.position = Objects.requireNonNullElse(view.getValue(IndexTable.SEGMENTS, POSITION_KEY), ByteString.EMPTY);
+        this.lastPlanMillis = nowMillis;
+    }
+
+    void restartPass() {
+        position = ByteString.EMPTY;
+    }
+
+    /** Returns {@code plan} with the step that is due, which takes at most {@code spareBytes} of disk space. */
+    CleaningPolicy.Plan addStep(CleaningPolicy.Plan plan, long nowMillis, boolean isRequested, long spareBytes) {
+        long liveBytes = 0;
+        long maxAgeMillis = 0;
+        for (Segment segment : segments.getLiveSegments()) {
+            liveBytes += segment.usage.liveBytes();
+            maxAgeMillis = Math.max(maxAgeMillis, CleaningPolicy.getAgeMillis(segment, nowMillis));
+        }
+        double periodMillis = (double) settings.erasurePeriod().toMillis();
+        boolean wasLate = isLate;
+        isLate = maxAgeMillis > LATE_AGE * periodMillis;
+        double passFraction = Math.abs(nowMillis - lastPlanMillis) / periodMillis * (isLate ? LATE_SPEED_FACTOR : 1);
+        dueBytes = wasLate && !isLate ? 0 : Math.min((double) liveBytes, dueBytes + passFraction * liveBytes);
+        lastPlanMillis = nowMillis;
+
+        long maxStepBytes = (long) MAX_STEP_MEMTABLES * settings.memtableBytes();
+        long largeStepBytes = Math.min(maxStepBytes / 2, liveBytes / MIN_STEPS_PER_PASS + 1);
+        boolean isUrgent = isRequested || maxAgeMillis > OVERDUE_AGE * periodMillis;
+        long stepBytes = Math.clamp((long) dueBytes, isUrgent ? maxStepBytes / 2 : 0, maxStepBytes);
+        // A smaller step would end with small segments.
+        return stepBytes < Math.min(settings.segmentBytes(), largeStepBytes)
+                ? plan
+                : new CleaningPolicy.Plan(plan.victims(), plan.isDue() || stepBytes >= largeStepBytes, plan.foldsEagerly() || isRequested, Math.min(stepBytes, spareBytes));
+    }
+
+    Step startStep(long maxBytes) {
+        return new Step(position, maxBytes, position.isEmpty() ? segments.getLastNumber() : lastOldNumber);
+    }
+
+    /** Called once the checkpoint of {@code step} is committed. */
+    void finishStep(Step step) {
+        position = step.position;
+        lastOldNumber = step.lastOldNumber;
+        dueBytes = Math.max(0, dueBytes - (step.maxBytes - step.remainingBytes));
+    }
+}

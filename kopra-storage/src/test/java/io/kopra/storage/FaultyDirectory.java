@@ -1,6 +1,5 @@
 package io.kopra.storage;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static io.kopra.storage.wal.WalFile.BLOCK_BYTES;
 
 import io.kopra.storage.wal.WalDirectory;
@@ -13,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /** An in-memory WAL directory with injected failures and power loss. */
@@ -23,7 +23,7 @@ public final class FaultyDirectory implements WalDirectory {
     private boolean failsNextSync;
     private boolean ignoresSyncs;
     private boolean isFull;
-private final AtomicLong readCount = new AtomicLong();
+    private final AtomicLong readCount = new AtomicLong();
     private long capacityBytes = Long.MAX_VALUE;
 
     /** Lets {@code operationCount} modifying operations succeed, and fails the next one. */
@@ -31,9 +31,11 @@ private final AtomicLong readCount = new AtomicLong();
         operationsUntilFailure = operationCount;
     }
 
-    public long getReadCount() { return readCount.get(); }
+    public long getReadCount() {
+        return readCount.get();
+    }
 
-public synchronized void failNextSync() {
+    public synchronized void failNextSync() {
         failsNextSync = true;
     }
 
@@ -121,7 +123,8 @@ public synchronized void failNextSync() {
 
         @Override
         public void readBlocks(long offset, ByteBuffer target) throws IOException {
-            checkAlignment(offset, target); readCount.incrementAndGet();
+            checkAlignment(offset, target);
+            readCount.incrementAndGet();
             if (offset + target.remaining() > content.length) {
                 throw new EOFException("sizeBytes=" + content.length);
             }

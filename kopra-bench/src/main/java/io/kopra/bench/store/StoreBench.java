@@ -151,16 +151,20 @@ public final class StoreBench {
             node.advanceClock(timeToFirstExpiry);
         }
         List<TrafficWindow> windows = new ArrayList<>();
-// Aging has left all files overdue, so the store first rewrites them at full speed.
-int catchUpWindowCount = Math.min(options.erasureWindowCount, WINDOWS_PER_ERASURE_PERIOD) * 3 / 4;
-while (windows.size() < catchUpWindowCount) { windows.add(reportWindow(traffic.runWrites("Catching up", windowTime))); }
-Map<String, Long> initialSizesByName = node.listFileSizes();
-while (windows.size() < catchUpWindowCount + options.erasureWindowCount) {
+        // Aging has left all files overdue, so the store first rewrites them at full speed.
+        int catchUpWindowCount = Math.min(options.erasureWindowCount, WINDOWS_PER_ERASURE_PERIOD) * 3 / 4;
+        while (windows.size() < catchUpWindowCount) {
+            windows.add(reportWindow(traffic.runWrites("Catching up", windowTime)));
+        }
+        Map<String, Long> initialSizesByName = node.listFileSizes();
+        while (windows.size() < catchUpWindowCount + options.erasureWindowCount) {
             windows.add(reportWindow(traffic.runWrites("Erasing", windowTime)));
         }
         return measureCosts(
                 Mode.WITH_ERASURE,
-                windows, catchUpWindowCount, computeOverdueBytes(initialSizesByName, node.listFileSizes().keySet(), options.erasureWindowCount));
+                windows,
+                catchUpWindowCount,
+                computeOverdueBytes(initialSizesByName, node.listFileSizes().keySet(), options.erasureWindowCount));
     }
 
     /** One period must delete every initial file. Returns how far the deleted bytes are below the share of {@code windowCount}. */

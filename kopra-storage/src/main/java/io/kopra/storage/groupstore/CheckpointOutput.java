@@ -1,12 +1,13 @@
 package io.kopra.storage.groupstore;
 
-import java.util.EnumMap;
-import java.util.function.Function;
-import java.util.Map;
-import java.io.IOException;
 import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+
 /**
  * Where the threads of one checkpoint write.
  *
@@ -22,10 +23,13 @@ record CheckpointOutput(Map<Kind, SegmentWriter> writers, Victims victims, boole
         /** In the order of their groups and keys, which is also the order in which the next sweep frees them. */
         SWEPT_VALUES,
         /** Tree pages that cleaning or the sweep has written. */
-MOVED_TREES, V1, V2, V3, V4, V5, V6, V7, V8 }
+        MOVED_TREES
+    }
 
-    static CheckpointOutput createOutput(Function<Kind, SegmentWriter> writerFactory, Victims victims, boolean foldsEagerly) {
-        return new CheckpointOutput(new EnumMap<>(Maps.toMap(List.of(Kind.values()), writerFactory::apply)), victims, foldsEagerly);
+    static CheckpointOutput createOutput(
+            Function<Kind, SegmentWriter> writerFactory, Victims victims, boolean foldsEagerly) {
+        return new CheckpointOutput(
+                new EnumMap<>(Maps.toMap(List.of(Kind.values()), writerFactory::apply)), victims, foldsEagerly);
     }
 
     SegmentWriter getWriter(Kind kind) {

@@ -1,15 +1,15 @@
 package io.kopra.storage.groupstore;
 
-import com.google.common.collect.Lists;
-import java.util.Set;
-import com.google.protobuf.ByteString;
-import java.util.HashSet;
-import java.nio.ByteBuffer;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointWriter {
     private static final int GROUPS_PER_TASK = 32;
     private static final int MIN_TASK_COUNT = 16;
-/** The groups of one scan of the index. */
-private static final int GROUPS_PER_SWEEP_BATCH = 128;
+    /** The groups of one scan of the index. */
+    private static final int GROUPS_PER_SWEEP_BATCH = 128;
+
     private static final int MAX_HELPER_COUNT = 7;
 
     /** Helpers join when the next memtable is fuller than the checkpoint is complete, by this fraction. */
@@ -41,7 +42,7 @@ private static final int GROUPS_PER_SWEEP_BATCH = 128;
 
     private record GroupChange(GroupRoot previousRoot, GroupWriter.Update update) {}
 
-private final GroupStoreSettings settings;
+    private final GroupStoreSettings settings;
     private final PageReader reader;
     private final RootIndex roots;
     private final Checkpoint previous;
@@ -54,7 +55,7 @@ private final GroupStoreSettings settings;
 
     private final List<Task> tasks = new ArrayList<>();
     private final Set<ByteBuffer> sweptGroupKeys = new HashSet<>();
-private final AtomicInteger nextTaskIndex = new AtomicInteger();
+    private final AtomicInteger nextTaskIndex = new AtomicInteger();
     private final Semaphore helperPermits = new Semaphore(MAX_HELPER_COUNT);
     private final Queue<PageWriter> pageWriters = new ConcurrentLinkedQueue<>();
     private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
@@ -86,11 +87,17 @@ private final AtomicInteger nextTaskIndex = new AtomicInteger();
      *
      * @param pauseAction spreads the work over time, so that it takes neither a whole core nor the disk from the commits
      */
-    void writeCheckpoint(ErasureSweep.@Nullable Step sweepStep, Executor helperExecutor, Runnable pauseAction) throws IOException {
+    void writeCheckpoint(ErasureSweep.@Nullable Step sweepStep, Executor helperExecutor, Runnable pauseAction)
+            throws IOException {
         planTasks();
-if (sweepStep != null) { sweepGroups(sweepStep, pauseAction); sweepStep.writePosition(batch); }
-runTasks(_ -> { double fillFraction = getFillFraction();
-if (fillFraction < PACED_FILL_FRACTION * getProgress() + MAX_LAG_FRACTION / 2) { if (output.syncStep()) {
+        if (sweepStep != null) {
+            sweepGroups(sweepStep, pauseAction);
+            sweepStep.writePosition(batch);
+        }
+        runTasks(_ -> {
+            double fillFraction = getFillFraction();
+            if (fillFraction < PACED_FILL_FRACTION * getProgress() + MAX_LAG_FRACTION / 2) {
+                if (output.syncStep()) {
                     pauseAction.run();
                 }
             } else if (fillFraction > getProgress() + MAX_LAG_FRACTION && helperPermits.tryAcquire()) {
@@ -107,46 +114,80 @@ if (fillFraction < PACED_FILL_FRACTION * getProgress() + MAX_LAG_FRACTION / 2) {
             throw (IOException) failure;
         }
         output.finishSegments();
-Set<Integer> emptiedNumbers = new HashSet<>(output.victims().listEmptiedNumbers());
-if (sweepStep != null) { reader.segments.getLiveSegments().stream().filter(sweepStep::hasEmptied).forEach(segment -> emptiedNumbers.add(segment.number)); }
-LeakedPages.freeLeakedPages(reader, previous, emptiedNumbers);
-reader.segments.prepareChanges(batch, emptiedNumbers); }
+        Set<Integer> emptiedNumbers = new HashSet<>(output.victims().listEmptiedNumbers());
+        if (sweepStep != null) {
+            reader.segments.getLiveSegments().stream()
+                    .filter(sweepStep::hasEmptied)
+                    .forEach(segment -> emptiedNumbers.add(segment.number));
+        }
+        LeakedPages.freeLeakedPages(reader, previous, emptiedNumbers);
+        reader.segments.prepareChanges(batch, emptiedNumbers);
+    }
 
-/** Precedes all tasks, which skip these groups. One thread does it, so that the values of consecutive groups are adjacent. */
-private void sweepGroups(ErasureSweep.Step step, Runnable pauseAction) throws IOException {
-PageReader sweepReader = reader.copyReader();
-GroupWriter writer = createWriter(sweepReader);
-do {
-ByteString firstGroupKey = GroupKey.extractGroupKey(step.position);
-List<GroupKey> groups = new ArrayList<>();
-previous.view().scanRange(IndexTable.GROUPS, new KeyRange(firstGroupKey.toByteArray(), RootIndex.END_KEY), false, (key, _) -> groups.add(new GroupKey(key.toByteArray())) && groups.size() <= GROUPS_PER_SWEEP_BATCH);
-// A larger group has enough reads of its own for a batch.
-sweepReader.readAhead(groups.stream().map(group -> roots.readRoot(group, previous, Access.UNCACHED)).filter(root -> root.tree() != null && root.tree().level() == 0).flatMap(root -> root.listTopPages().stream()).toList());
-if (groups.isEmpty() || !firstGroupKey.equals(ByteString.copyFrom(groups.getFirst().bytes()))) { step.position = getStartPosition(groups, 0); }
-for (int index = 0; index < Math.min(groups.size(), GROUPS_PER_SWEEP_BATCH) && step.remainingBytes > 0; index++) {
-GroupKey group = groups.get(index);
-SweepRange range = new SweepRange(step.position.substring(group.bytes().length).toByteArray(), step.remainingBytes);
-sweptGroupKeys.add(ByteBuffer.wrap(group.bytes()));
-writeGroup(planChange(group, memtable.findRows(group, memtable.getPublishedBytes()), writer), range);
-byte[] endKey = range.getEndKey();
-step.remainingBytes = range.getRemainingBytes();
-step.position = endKey == null ? getStartPosition(groups, index + 1) : getStartPosition(groups, index).concat(ByteString.copyFrom(endKey));
-if (getFillFraction() < PACED_FILL_FRACTION / 2 && output.syncStep()) { pauseAction.run(); }
-}
-} while (step.remainingBytes > 0 && !step.position.isEmpty());
-}
+    /** Precedes all tasks, which skip these groups. One thread does it, so that the values of consecutive groups are adjacent. */
+    private void sweepGroups(ErasureSweep.Step step, Runnable pauseAction) throws IOException {
+        PageReader sweepReader = reader.copyReader();
+        GroupWriter writer = createWriter(sweepReader);
+        do {
+            ByteString firstGroupKey = GroupKey.extractGroupKey(step.position);
+            List<GroupKey> groups = new ArrayList<>();
+            previous.view()
+                    .scanRange(
+                            IndexTable.GROUPS,
+                            new KeyRange(firstGroupKey.toByteArray(), RootIndex.END_KEY),
+                            false,
+                            (key, _) -> groups.add(new GroupKey(key.toByteArray()))
+                                    && groups.size() <= GROUPS_PER_SWEEP_BATCH);
+            // A larger group has enough reads of its own for a batch.
+            sweepReader.readAhead(groups.stream()
+                    .map(group -> roots.readRoot(group, previous, Access.UNCACHED))
+                    .filter(root -> root.tree() != null && root.tree().level() == 0)
+                    .flatMap(root -> root.listTopPages().stream())
+                    .toList());
+            if (groups.isEmpty()
+                    || !firstGroupKey.equals(
+                            ByteString.copyFrom(groups.getFirst().bytes()))) {
+                step.position = getStartPosition(groups, 0);
+            }
+            for (int index = 0;
+                    index < Math.min(groups.size(), GROUPS_PER_SWEEP_BATCH) && step.remainingBytes > 0;
+                    index++) {
+                GroupKey group = groups.get(index);
+                SweepRange range = new SweepRange(
+                        step.position.substring(group.bytes().length).toByteArray(), step.remainingBytes);
+                sweptGroupKeys.add(ByteBuffer.wrap(group.bytes()));
+                writeGroup(planChange(group, memtable.findRows(group, memtable.getPublishedBytes()), writer), range);
+                byte[] endKey = range.getEndKey();
+                step.remainingBytes = range.getRemainingBytes();
+                step.position = endKey == null
+                        ? getStartPosition(groups, index + 1)
+                        : getStartPosition(groups, index).concat(ByteString.copyFrom(endKey));
+                if (getFillFraction() < PACED_FILL_FRACTION / 2 && output.syncStep()) {
+                    pauseAction.run();
+                }
+            }
+        } while (step.remainingBytes > 0 && !step.position.isEmpty());
+    }
 
-private static ByteString getStartPosition(List<GroupKey> groups, int index) { return index == groups.size() ? ByteString.EMPTY : ByteString.copyFrom(groups.get(index).bytes()); }
+    private static ByteString getStartPosition(List<GroupKey> groups, int index) {
+        return index == groups.size()
+                ? ByteString.EMPTY
+                : ByteString.copyFrom(groups.get(index).bytes());
+    }
 
-private boolean wasSwept(GroupKey group) { return !sweptGroupKeys.isEmpty() && sweptGroupKeys.contains(ByteBuffer.wrap(group.bytes())); }
+    private boolean wasSwept(GroupKey group) {
+        return !sweptGroupKeys.isEmpty() && sweptGroupKeys.contains(ByteBuffer.wrap(group.bytes()));
+    }
 
-private double getFillFraction() { return (double) nextMemtable.getPublishedBytes() / settings.memtableBytes(); }
+    private double getFillFraction() {
+        return (double) nextMemtable.getPublishedBytes() / settings.memtableBytes();
+    }
 
-private GroupWriter createWriter(PageReader threadReader) {
-PageWriter pageWriter = new PageWriter(threadReader, output, settings);
-pageWriters.add(pageWriter);
-return new GroupWriter(threadReader, pageWriter, settings, output);
-}
+    private GroupWriter createWriter(PageReader threadReader) {
+        PageWriter pageWriter = new PageWriter(threadReader, output, settings);
+        pageWriters.add(pageWriter);
+        return new GroupWriter(threadReader, pageWriter, settings, output);
+    }
 
     /** Called once the checkpoint is published. */
     void evictFreedPages() {
@@ -180,18 +221,24 @@ return new GroupWriter(threadReader, pageWriter, settings, output);
     private void writeChangedGroups(FrozenGroups groups, GroupWriter writer) throws IOException {
         groups.prefetchContent();
         List<GroupKey> keys = groups.copyKeys();
-        roots.prefetchRoots(keys); List<GroupChange> changes = new ArrayList<>();
+        roots.prefetchRoots(keys);
+        List<GroupChange> changes = new ArrayList<>();
         for (int index = 0; index < keys.size(); index++) {
             groups.writeHeader(index, keys.get(index), batch);
             boolean isStored = omitsSlicedRows && RowSlicer.isSliced(memtable, keys.get(index));
-            addChange(keys.get(index), isStored ? null : groups.findRows(index), writer, changes); }
-writeGroups(changes, writer);
+            addChange(keys.get(index), isStored ? null : groups.findRows(index), writer, changes);
+        }
+        writeGroups(changes, writer);
     }
 
     private void writeVictimGroups(FrozenGroups groups, GroupWriter writer) throws IOException {
         List<GroupChange> changes = new ArrayList<>();
-for (GroupKey group : groups.copyKeys()) { if (!memtable.hasGroup(group)) { addChange(group, null, writer, changes); } }
-writeGroups(changes, writer);
+        for (GroupKey group : groups.copyKeys()) {
+            if (!memtable.hasGroup(group)) {
+                addChange(group, null, writer, changes);
+            }
+        }
+        writeGroups(changes, writer);
     }
 
     private void runTasks(Task beforeTask) {
@@ -227,39 +274,62 @@ writeGroups(changes, writer);
     /** Frees the deleted groups in {@code range} that no other task visits. */
     private void freeGroups(KeyRange range, GroupWriter writer) {
         List<GroupRoot> freedRoots = new ArrayList<>();
-previous.view().scanRange(IndexTable.GROUPS, range, false, (key, value) -> {
+        previous.view().scanRange(IndexTable.GROUPS, range, false, (key, value) -> {
             GroupKey group = new GroupKey(key.toByteArray());
             if (!memtable.hasGroup(group) && !victimKeys.hasGroup(group) && !wasSwept(group)) {
                 byte[] previousRoot = value.toByteArray();
                 freedRoots.add(GroupRoot.decodeRoot(previousRoot));
                 roots.recordChange(group, previous.number() + 1, Keys.EMPTY, previousRoot);
             }
-            if (freedRoots.size() == GROUPS_PER_TASK) { writer.freeGroups(freedRoots); freedRoots.clear(); }
-return true; });
-writer.freeGroups(freedRoots); }
+            if (freedRoots.size() == GROUPS_PER_TASK) {
+                writer.freeGroups(freedRoots);
+                freedRoots.clear();
+            }
+            return true;
+        });
+        writer.freeGroups(freedRoots);
+    }
 
-private void addChange(GroupKey group, @Nullable MemtableRows writes, GroupWriter writer, List<GroupChange> changes) {
-reader.segments.countStep();
-if ((writes != null || victimKeys.hasGroup(group) || memtable.isGroupDeleted(group, memtable.getPublishedBytes())) && !wasSwept(group)) { changes.add(planChange(group, writes, writer)); }
-}
+    private void addChange(
+            GroupKey group, @Nullable MemtableRows writes, GroupWriter writer, List<GroupChange> changes) {
+        reader.segments.countStep();
+        if ((writes != null
+                        || victimKeys.hasGroup(group)
+                        || memtable.isGroupDeleted(group, memtable.getPublishedBytes()))
+                && !wasSwept(group)) {
+            changes.add(planChange(group, writes, writer));
+        }
+    }
 
-private GroupChange planChange(GroupKey group, @Nullable MemtableRows writes, GroupWriter writer) {
-GroupRoot previousRoot = roots.readRoot(group, previous, Access.UNCACHED);
-boolean isDeleted = memtable.isGroupDeleted(group, memtable.getPublishedBytes());
-if (isDeleted) { writer.freeGroups(List.of(previousRoot)); }
-return new GroupChange(previousRoot, writer.planUpdate(group, isDeleted ? GroupRoot.EMPTY : previousRoot, writes, victimKeys.hasGroup(group) ? victimKeys.findRows(group, victimKeys.getPublishedBytes()) : null));
-}
+    private GroupChange planChange(GroupKey group, @Nullable MemtableRows writes, GroupWriter writer) {
+        GroupRoot previousRoot = roots.readRoot(group, previous, Access.UNCACHED);
+        boolean isDeleted = memtable.isGroupDeleted(group, memtable.getPublishedBytes());
+        if (isDeleted) {
+            writer.freeGroups(List.of(previousRoot));
+        }
+        return new GroupChange(
+                previousRoot,
+                writer.planUpdate(
+                        group,
+                        isDeleted ? GroupRoot.EMPTY : previousRoot,
+                        writes,
+                        victimKeys.hasGroup(group)
+                                ? victimKeys.findRows(group, victimKeys.getPublishedBytes())
+                                : null));
+    }
 
-private void writeGroups(List<GroupChange> changes, GroupWriter writer) throws IOException {
-writer.readAhead(Lists.transform(changes, GroupChange::update));
-for (GroupChange change : changes) { writeGroup(change, null); }
-}
+    private void writeGroups(List<GroupChange> changes, GroupWriter writer) throws IOException {
+        writer.readAhead(Lists.transform(changes, GroupChange::update));
+        for (GroupChange change : changes) {
+            writeGroup(change, null);
+        }
+    }
 
-private void writeGroup(GroupChange change, @Nullable SweepRange sweep) throws IOException {
-reader.segments.countStep();
-GroupKey group = change.update().group;
-GroupRoot previousRoot = change.previousRoot();
-GroupRoot root = change.update().writeGroup(sweep);
+    private void writeGroup(GroupChange change, @Nullable SweepRange sweep) throws IOException {
+        reader.segments.countStep();
+        GroupKey group = change.update().group;
+        GroupRoot previousRoot = change.previousRoot();
+        GroupRoot root = change.update().writeGroup(sweep);
         if (!root.equals(previousRoot)) {
             byte[] encodedRoot = root.encodeRoot();
             batch.writeValue(IndexTable.GROUPS, group.bytes(), root.tree() == null ? null : encodedRoot);

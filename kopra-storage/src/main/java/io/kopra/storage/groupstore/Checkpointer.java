@@ -1,16 +1,15 @@
 package io.kopra.storage.groupstore;
 
-import java.util.EnumMap;
-import java.util.Map;
 import com.google.common.util.concurrent.Runnables;
 import io.kopra.storage.DiskFullException;
 import io.kopra.storage.wal.BlockBuffer;
 import io.kopra.storage.wal.WalFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 
 /**
  * Turns frozen memtables into checkpoints. The order of its steps is the whole of crash recovery:
@@ -27,8 +26,6 @@ import java.util.stream.Collectors;
 final class Checkpointer {
     private static final int MAX_WRITE_BUFFER_BYTES = 256 << 10;
 
-    
-
     private final GroupStoreSettings settings;
     private final StoreResources resources;
     private final Generations generations;
@@ -37,8 +34,8 @@ final class Checkpointer {
     private final SegmentSet segments;
     private final SpaceBudget spaceBudget;
     private final ErasureSweep sweep;
-private final int bufferBytes;
-private final Map<CheckpointOutput.Kind, ByteBuffer> buffers = new EnumMap<>(CheckpointOutput.Kind.class);
+    private final int bufferBytes;
+    private final Map<CheckpointOutput.Kind, ByteBuffer> buffers = new EnumMap<>(CheckpointOutput.Kind.class);
 
     private StoreProgress committedProgress;
     private volatile StoreProgress durableProgress;
@@ -51,7 +48,9 @@ private final Map<CheckpointOutput.Kind, ByteBuffer> buffers = new EnumMap<>(Che
             Generations generations,
             RootIndex roots,
             PageReader reader,
-            SpaceBudget spaceBudget, ErasureSweep sweep, StoreProgress progress) {
+            SpaceBudget spaceBudget,
+            ErasureSweep sweep,
+            StoreProgress progress) {
         this.settings = settings;
         this.resources = resources;
         this.generations = generations;
@@ -59,7 +58,9 @@ private final Map<CheckpointOutput.Kind, ByteBuffer> buffers = new EnumMap<>(Che
         this.reader = reader;
         this.spaceBudget = spaceBudget;
         this.segments = reader.segments;
-        this.sweep = sweep; this.bufferBytes = Math.clamp(settings.segmentBytes() & -WalFile.BLOCK_BYTES, WalFile.BLOCK_BYTES, MAX_WRITE_BUFFER_BYTES);
+        this.sweep = sweep;
+        this.bufferBytes =
+                Math.clamp(settings.segmentBytes() & -WalFile.BLOCK_BYTES, WalFile.BLOCK_BYTES, MAX_WRITE_BUFFER_BYTES);
         this.committedProgress = progress;
         this.durableProgress = progress;
     }
@@ -88,8 +89,7 @@ private final Map<CheckpointOutput.Kind, ByteBuffer> buffers = new EnumMap<>(Che
             throws IOException {
         segments.limitNewBytes(maxBytes);
         Memtable frozen = Objects.requireNonNull(generations.getCurrent().frozen());
-        writeCheckpoint(
-                frozen, omitsSlicedRows, progress, plan, spaceBudget.computePointerPageBytes(), pauseAction);
+        writeCheckpoint(frozen, omitsSlicedRows, progress, plan, spaceBudget.computePointerPageBytes(), pauseAction);
     }
 
     /**
@@ -111,12 +111,13 @@ private final Map<CheckpointOutput.Kind, ByteBuffer> buffers = new EnumMap<>(Che
      */
     void cleanSegments(List<Segment> victims) throws IOException {
         segments.limitNewBytes(spaceBudget.computeWritableBytes());
-        
+
         writeCheckpoint(
                 new Memtable(new MemtableMemory(MemorySource.HEAP, 0), 0),
                 false,
                 committedProgress,
-                new CleaningPolicy.Plan(victims, true, false), Long.MAX_VALUE,
+                new CleaningPolicy.Plan(victims, true, false),
+                Long.MAX_VALUE,
                 Runnables.doNothing());
     }
 
@@ -125,30 +126,42 @@ private final Map<CheckpointOutput.Kind, ByteBuffer> buffers = new EnumMap<>(Che
             boolean omitsSlicedRows,
             StoreProgress progress,
             CleaningPolicy.Plan plan,
-            long maxPointerPageBytes, Runnable pauseAction)
+            long maxPointerPageBytes,
+            Runnable pauseAction)
             throws IOException {
         MemtableMemory keyMemory = new MemtableMemory(resources.memory(), settings.memtableBytes());
         Memtable victimKeys = new Memtable(keyMemory, plan.victims().isEmpty() ? 0 : settings.memtableBytes());
         try (IndexStore.Batch batch = resources.index().startBatch()) {
             List<Segment> victims = collectVictimKeys(plan.victims(), victimKeys);
             keyMemory.freeBlocks();
-            
+
             Generation generation = generations.getCurrent();
             int number = generation.checkpoint().number() + 1;
             long creationMillis = resources.clock().millis();
-CheckpointOutput output = CheckpointOutput.createOutput(kind -> new SegmentWriter(segments, buffers.computeIfAbsent(kind, _ -> BlockBuffer.allocateBlocks(bufferBytes)), settings.segmentBytes(), number, creationMillis), new Victims(victims, maxPointerPageBytes), plan.foldsEagerly());
-ErasureSweep.Step sweepStep = plan.sweepBytes() == 0 ? null : sweep.startStep(plan.sweepBytes());
+            CheckpointOutput output = CheckpointOutput.createOutput(
+                    kind -> new SegmentWriter(
+                            segments,
+                            buffers.computeIfAbsent(kind, _ -> BlockBuffer.allocateBlocks(bufferBytes)),
+                            settings.segmentBytes(),
+                            number,
+                            creationMillis),
+                    new Victims(victims, maxPointerPageBytes),
+                    plan.foldsEagerly());
+            ErasureSweep.Step sweepStep = plan.sweepBytes() == 0 ? null : sweep.startStep(plan.sweepBytes());
 
             CheckpointWriter writer = new CheckpointWriter(
                     settings, reader, roots, generation, memtable, omitsSlicedRows, victimKeys, output, batch);
-            writer.writeCheckpoint(sweepStep,resources.helperExecutor(), pauseAction);
+            writer.writeCheckpoint(sweepStep, resources.helperExecutor(), pauseAction);
             batch.commitBatch(progress);
             segments.countStep();
 
             long previousFileBytes = segments.getFileBytes();
             long movedBytes = victims.stream()
-                    .mapToLong(victim -> victim.usage.estimateMovedBytes()).sum();
-if (sweepStep != null) { sweep.finishStep(sweepStep); }
+                    .mapToLong(victim -> victim.usage.estimateMovedBytes())
+                    .sum();
+            if (sweepStep != null) {
+                sweep.finishStep(sweepStep);
+            }
             segments.commitChanges(number);
             lastWrittenBytes = segments.getFileBytes() - previousFileBytes - movedBytes - plan.sweepBytes();
             committedProgress = progress;
@@ -162,7 +175,7 @@ if (sweepStep != null) { sweep.finishStep(sweepStep); }
             segments.discardChanges();
             throw e;
         } finally {
-            
+
             keyMemory.retireBlock(victimKeys.getBlock());
             keyMemory.freeBlocks();
         }

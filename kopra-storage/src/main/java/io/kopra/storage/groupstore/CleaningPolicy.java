@@ -1,6 +1,5 @@
 package io.kopra.storage.groupstore;
 
-import java.util.stream.Collectors;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,7 +7,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 
 /** Chooses the victims: segments whose live pages a checkpoint moves, so that their files can be deleted. */
 final class CleaningPolicy {
@@ -16,14 +15,12 @@ final class CleaningPolicy {
     static final Duration MIN_AGE = Duration.ofMinutes(2);
 
     /** Above this, a checkpoint that runs anyway also cleans. */
-    private static final double TARGET_GARBAGE_FRACTION = Tune.GARBAGE / 100.0;
+    private static final double TARGET_GARBAGE_FRACTION = 0.25;
 
     /** A checkpoint runs for cleaning alone at this multiple of the target. */
-    private static final double TRIGGER_FACTOR = 1.25;
+    private static final double TRIGGER_FACTOR = 1.1;
 
     private static final double TARGET_GARBAGE_FRACTION_ON_FULL_DISK = 0.02;
-
-    
 
     /** A lightly loaded node would otherwise add two files a minute. */
     private static final int MAX_SMALL_SEGMENT_COUNT = 32;
@@ -36,11 +33,14 @@ final class CleaningPolicy {
      * @param victims the most important first
      * @param isDue whether the victims justify a checkpoint of their own
      * @param foldsEagerly see {@link CheckpointOutput}
- * @param sweepBytes the size of a step of the {@link ErasureSweep}, or 0
+     * @param sweepBytes the size of a step of the {@link ErasureSweep}, or 0
      */
-    record Plan(List<Segment> victims, boolean isDue, boolean foldsEagerly, long sweepBytes) { static final Plan NONE = new Plan(List.of(), false, false);
+    record Plan(List<Segment> victims, boolean isDue, boolean foldsEagerly, long sweepBytes) {
+        static final Plan NONE = new Plan(List.of(), false, false);
 
-Plan(List<Segment> victims, boolean isDue, boolean foldsEagerly) { this(victims, isDue, foldsEagerly, 0); }
+        Plan(List<Segment> victims, boolean isDue, boolean foldsEagerly) {
+            this(victims, isDue, foldsEagerly, 0);
+        }
     }
 
     private final GroupStoreSettings settings;
@@ -60,7 +60,7 @@ Plan(List<Segment> victims, boolean isDue, boolean foldsEagerly) { this(victims,
             throws IOException {
         Set<Segment> victims = new LinkedHashSet<>();
         boolean isDue = addGarbageVictims(segments, nowMillis, isDiskFull, victims);
-        
+
         List<Segment> small = listSmallSegments(segments);
         if (small.size() > MAX_SMALL_SEGMENT_COUNT) {
             victims.addAll(small);
@@ -69,8 +69,7 @@ Plan(List<Segment> victims, boolean isDue, boolean foldsEagerly) { this(victims,
         long budgetBytes = isDiskFull
                 ? settings.segmentBytes() / 4
                 : Math.max(settings.segmentBytes(), 2 * Math.max(settings.memtableBytes(), writtenBytes));
-        return new Plan(
-                limitVictims(victims, Math.min(budgetBytes, spareBytes), spareBytes), isDue, isDiskFull);
+        return new Plan(limitVictims(victims, Math.min(budgetBytes, spareBytes), spareBytes), isDue, isDiskFull);
     }
 
     /** Returns the segments that merging would make fewer, which excludes those with a large summary. */
@@ -86,7 +85,7 @@ Plan(List<Segment> victims, boolean isDue, boolean foldsEagerly) { this(victims,
         return small;
     }
 
-    /** Adds the emptiest segments until the rest meet the target, and returns whether the trigger is exceeded. */
+    /** Adds the cheapest segments until the rest meet the target, and returns whether the trigger is exceeded. */
     private boolean addGarbageVictims(
             List<Segment> segments, long nowMillis, boolean isDiskFull, Set<Segment> victims) {
         List<Segment> candidates = segments.stream()
@@ -101,8 +100,12 @@ Plan(List<Segment> victims, boolean isDue, boolean foldsEagerly) { this(victims,
         double fraction = isDiskFull ? TARGET_GARBAGE_FRACTION_ON_FULL_DISK : TARGET_GARBAGE_FRACTION;
         double targetBytes = Math.max(settings.segmentBytes() / 64.0, liveBytes * fraction / (1 - fraction));
         boolean isDue = garbageBytes > TRIGGER_FACTOR * targetBytes;
-        if (garbageBytes > targetBytes) { candidates.sort(Comparator.comparingDouble(segment -> segment.usage.computeCostPerFreedByte() / (Tune.AGE == 0 ? 1 : Tune.AGE == 1 ? Math.sqrt(1.0 + getAgeMillis(segment, nowMillis)) : 1.0 + getAgeMillis(segment, nowMillis)))); }
-for (int index = 0; garbageBytes > targetBytes; index++) {
+        if (garbageBytes > targetBytes) {
+            // A young segment soon gets emptier by itself.
+            candidates.sort(Comparator.comparingDouble(segment -> segment.usage.computeCostPerFreedByte()
+                    / (isDiskFull ? 1 : Math.sqrt((double) getAgeMillis(segment, nowMillis)))));
+        }
+        for (int index = 0; garbageBytes > targetBytes; index++) {
             victims.add(candidates.get(index));
             garbageBytes -= candidates.get(index).usage.getGarbageBytes();
         }
@@ -114,10 +117,10 @@ for (int index = 0; garbageBytes > targetBytes; index++) {
         long movedBytes = 0;
         for (Segment victim : victims) {
             long liveBytes = victim.usage.liveBytes();
-if (Math.min(liveBytes, victim.usage.estimateMovedBytes() - liveBytes) > spareBytes) {
-continue; // It would take several checkpoints, and the space of its values until the last.
-}
-movedBytes += victim.usage.estimateMovedBytes();
+            if (Math.min(liveBytes, victim.usage.estimateMovedBytes() - liveBytes) > spareBytes) {
+                continue; // It would take several checkpoints, and the space of its values until the last.
+            }
+            movedBytes += victim.usage.estimateMovedBytes();
             if (movedBytes > budgetBytes && !selected.isEmpty()) {
                 break;
             }

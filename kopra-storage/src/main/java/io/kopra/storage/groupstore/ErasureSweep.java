@@ -1,9 +1,10 @@
 package io.kopra.storage.groupstore;
 
-import java.io.IOException;
-import com.google.protobuf.ByteString;
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.Objects;
+
 /**
  * The position and the pace of the sweep that rewrites every group, in key order, once in each erasure period. A whole pass empties
  * all segments that are older than its start. No checkpoint copies a hidden row, so those segments have the only copies of old values.
@@ -91,7 +92,11 @@ final class ErasureSweep {
         // A smaller step would end with small segments.
         return stepBytes < Math.min(settings.segmentBytes(), largeStepBytes)
                 ? plan
-                : new CleaningPolicy.Plan(plan.victims(), plan.isDue() || stepBytes >= largeStepBytes, plan.foldsEagerly() || isRequested, Math.min(stepBytes, spareBytes));
+                : new CleaningPolicy.Plan(
+                        plan.victims(),
+                        plan.isDue() || stepBytes >= largeStepBytes,
+                        plan.foldsEagerly() || isRequested,
+                        Math.min(stepBytes, spareBytes));
     }
 
     Step startStep(long maxBytes) {

@@ -52,11 +52,12 @@ final class GroupReader implements GroupRows {
     @Override
     public void scanRows(byte[] start, byte[] end, boolean isReverse, RowSink sink) {
         KeyRange range = new KeyRange(start, end);
-byte[] exitBound = range.getExitBound(isReverse);
-GroupScan scan = new GroupScan(reader, access, layers, getRoot(), isReverse, exitBound);
-try (MergeCursor cursor = scan.openCursor()) {
-cursor.seekKey(range.getEntryBound(isReverse));
-while (cursor.isBefore(exitBound) && (cursor.isPointer ? scan.passSeparatedRow(cursor, sink) : cursor.passRow(sink))) {
+        byte[] exitBound = range.getExitBound(isReverse);
+        GroupScan scan = new GroupScan(reader, access, layers, getRoot(), isReverse, exitBound);
+        try (MergeCursor cursor = scan.openCursor()) {
+            cursor.seekKey(range.getEntryBound(isReverse));
+            while (cursor.isBefore(exitBound)
+                    && (cursor.isPointer ? scan.passSeparatedRow(cursor, sink) : cursor.passRow(sink))) {
                 if (access == Access.CACHE_ONLY && cursor.skippedCount > RowCursor.FREE_SKIP_COUNT) {
                     throw CacheMissException.INSTANCE;
                 }

@@ -1,11 +1,12 @@
 package io.kopra.storage.groupstore;
 
-import io.kopra.core.environment.GroupRows;
-import java.util.ArrayList;
 import io.kopra.api.Limits;
+import io.kopra.core.environment.GroupRows;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.nio.ByteBuffer;
+
 /** Opens the cursor of one scan of a group, and reads the values that lie outside its pages, ahead of the scan. */
 final class GroupScan {
     private static final int FIRST_REQUEST_ROW_COUNT = 16;
@@ -21,7 +22,13 @@ final class GroupScan {
     private final byte[] exitBound;
     private int readAheadRowCount;
 
-    GroupScan(PageReader reader, Access access, List<MemtableRows> memtables, GroupRoot root, boolean isReverse, byte[] exitBound) {
+    GroupScan(
+            PageReader reader,
+            Access access,
+            List<MemtableRows> memtables,
+            GroupRoot root,
+            boolean isReverse,
+            byte[] exitBound) {
         this.reader = reader;
         this.access = access;
         this.memtables = memtables;
@@ -53,7 +60,9 @@ final class GroupScan {
         }
         ByteBuffer buffer;
         try (PinnedBytes value = reader.readContent(pointer, access)) {
-            buffer = ByteBuffer.allocate(row.keyBytes + value.sizeBytes()).put(0, row.buffer, row.keyOffset, row.keyBytes).put(row.keyBytes, value.buffer(), value.offset(), value.sizeBytes());
+            buffer = ByteBuffer.allocate(row.keyBytes + value.sizeBytes())
+                    .put(0, row.buffer, row.keyOffset, row.keyBytes)
+                    .put(row.keyBytes, value.buffer(), value.offset(), value.sizeBytes());
         }
         return sink.acceptRow(buffer, 0, row.keyBytes, row.keyBytes, pointer.pageBytes());
     }
@@ -63,11 +72,14 @@ final class GroupScan {
         long remainingBytes = Math.min((long) readAheadRowCount * MAX_BYTES_PER_ROW, Limits.MAX_PAGE_BYTES);
         try (MergeCursor cursor = openCursor()) {
             cursor.seekKey(isReverse ? Arrays.copyOf(firstKey, firstKey.length + 1) : firstKey);
-            for (int count = 0; count < readAheadRowCount && remainingBytes > 0 && cursor.isBefore(exitBound); count++) {
+            for (int count = 0;
+                    count < readAheadRowCount && remainingBytes > 0 && cursor.isBefore(exitBound);
+                    count++) {
                 if (cursor.isPointer) {
                     values.add(cursor.getPointer());
                 }
-                remainingBytes -= cursor.keyBytes + (cursor.isPointer ? values.getLast().pageBytes() : cursor.valueBytes);
+                remainingBytes -=
+                        cursor.keyBytes + (cursor.isPointer ? values.getLast().pageBytes() : cursor.valueBytes);
                 cursor.advanceRow();
             }
         }

@@ -48,7 +48,7 @@ public final class GroupStore implements OrderedStore, Closeable {
     private final Checkpointer checkpointer;
     private final CleaningPolicy cleaningPolicy;
     private final SpaceBudget spaceBudget;
-private final ErasureSweep sweep;
+    private final ErasureSweep sweep;
     private final Semaphore maintenanceSignal = new Semaphore(0);
 
     /** Guards the checkpointer and changes of the generation. Fair, so that a stalled write precedes the next cleaning. */
@@ -111,8 +111,12 @@ private final ErasureSweep sweep;
                         new Checkpoint(0, resources.index().openView())));
         this.cleaningPolicy = new CleaningPolicy(settings);
         this.spaceBudget = new SpaceBudget(settings, segments, resources.freeBytes());
-        this.sweep = new ErasureSweep(settings, segments, generations.getCurrent().checkpoint().view(), resources.clock().millis());
-this.checkpointer =
+        this.sweep = new ErasureSweep(
+                settings,
+                segments,
+                generations.getCurrent().checkpoint().view(),
+                resources.clock().millis());
+        this.checkpointer =
                 new Checkpointer(settings, resources, generations, roots, reader, spaceBudget, sweep, appliedProgress);
         this.lastCheckpointMillis = resources.clock().millis();
     }
@@ -241,7 +245,8 @@ this.checkpointer =
     public void startErasure() throws IOException {
         runExclusively(() -> {
             writeCheckpoint();
-            segments.setNeedsErasure(true); sweep.restartPass();
+            segments.setNeedsErasure(true);
+            sweep.restartPass();
             erasureFailureCount = 0;
             erasureCheckpointNumber = generations.getCurrent().checkpoint().number();
         });
@@ -426,10 +431,13 @@ this.checkpointer =
     /** Cleaning needs space, so a checkpoint that found none is repeated without it. */
     private CleaningPolicy.Plan planCleaning(boolean isDiskFull) throws IOException {
         lastPlanMillis = resources.clock().millis();
-        if (wasOutOfSpace) { return CleaningPolicy.Plan.NONE; }
-long spareBytes = spaceBudget.computeStepBytes();
-CleaningPolicy.Plan plan = cleaningPolicy.planCleaning(segments.getLiveSegments(), lastPlanMillis, isDiskFull, checkpointer.getLastWrittenBytes(), spareBytes);
-return sweep.addStep(plan, lastPlanMillis, isErasing(), spareBytes);
+        if (wasOutOfSpace) {
+            return CleaningPolicy.Plan.NONE;
+        }
+        long spareBytes = spaceBudget.computeStepBytes();
+        CleaningPolicy.Plan plan = cleaningPolicy.planCleaning(
+                segments.getLiveSegments(), lastPlanMillis, isDiskFull, checkpointer.getLastWrittenBytes(), spareBytes);
+        return sweep.addStep(plan, lastPlanMillis, isErasing(), spareBytes);
     }
 
     private void freezeMemtable() {
@@ -461,7 +469,10 @@ return sweep.addStep(plan, lastPlanMillis, isErasing(), spareBytes);
         // After cleaning or slices, the plan's victims may be gone.
         writeWithinBudget(
                 frozen,
-                hasCleaned || isSliced ? new CleaningPolicy.Plan(List.of(), false, plan.foldsEagerly(), isSliced ? 0 : plan.sweepBytes()) : plan,
+                hasCleaned || isSliced
+                        ? new CleaningPolicy.Plan(
+                                List.of(), false, plan.foldsEagerly(), isSliced ? 0 : plan.sweepBytes())
+                        : plan,
                 (currentPlan, maxBytes) ->
                         checkpointer.writeCheckpoint(frozenProgress, isSliced, currentPlan, maxBytes, pauseAction));
         slicer = null;

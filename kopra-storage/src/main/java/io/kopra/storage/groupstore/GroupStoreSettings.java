@@ -60,12 +60,14 @@ public record GroupStoreSettings(
     }
 
     /**
- * Returns whether a value is stored outside its page, which costs a read of it one more step: from 768 bytes with short keys. The
- * summary of its segment repeats the key. journal/value-separation.md compares thresholds.
- */
-boolean separatesValue(int keyBytes, int valueBytes) { return valueBytes >= pageBytes * Tune.SEP / 256 + 4 * keyBytes; }
+     * Returns whether a value is stored outside its page, which costs a read of it one more step: from 768 bytes with short keys. The
+     * summary of its segment repeats the key. journal/value-separation.md compares thresholds.
+     */
+    boolean separatesValue(int keyBytes, int valueBytes) {
+        return valueBytes >= pageBytes * 3 / 32 + 4 * keyBytes;
+    }
 
-/** Leaves room for the write that fills a memtable. */
+    /** Leaves room for the write that fills a memtable. */
     static int computeBlockBytes(int memtableBytes) {
         return memtableBytes + Math.min(memtableBytes / 4, 8 << 20);
     }

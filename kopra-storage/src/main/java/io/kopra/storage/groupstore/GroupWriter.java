@@ -1,14 +1,12 @@
 package io.kopra.storage.groupstore;
 
-import java.util.function.Predicate;
-import java.util.Comparator;
-import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +20,10 @@ final class GroupWriter {
     private static final int MIN_ROWS_PER_TOMBSTONE = 3;
 
     /** At most this part of the fold size stays in a delta after a fold. */
-    private static final double MAX_RETAINED_FRACTION = Tune.RETAIN / 100.0;
+    private static final double MAX_RETAINED_FRACTION = 0.5;
 
     /** A fold rewrites a leaf for changes of at least this fraction of a page. */
-    private static final double MIN_LEAF_CHANGE_FRACTION = Tune.LEAF / 100.0;
+    private static final double MIN_LEAF_CHANGE_FRACTION = 0.5;
 
     /** One leaf gets at most this fraction of the remaining room, so that the leaves with the fewest changes get most of it. */
     private static final double MAX_LEAF_SHARE = 1.0 / 6;
@@ -42,12 +40,12 @@ final class GroupWriter {
 
     private record WeighedLeaf(Subtree leaf, long weight) {}
 
-private final PageReader reader;
+    private final PageReader reader;
     private final PageWriter writer;
     private final TreeBuilder treeBuilder;
     private final PageBuilder deltaBuilder = new PageBuilder(PageRef.DELTA_LEVEL);
     private final GroupStoreSettings settings;
-private final MergeCursor noChanges = new MergeCursor(List.of(), false);
+    private final MergeCursor noChanges = new MergeCursor(List.of(), false);
     private final int pageBytes;
     private final int foldBytes;
     private final int minLeafWeight;
@@ -55,7 +53,8 @@ private final MergeCursor noChanges = new MergeCursor(List.of(), false);
     private final Victims victims;
 
     GroupWriter(PageReader reader, PageWriter writer, GroupStoreSettings settings, CheckpointOutput output) {
-        this.reader = reader; this.settings = settings;
+        this.reader = reader;
+        this.settings = settings;
         this.writer = writer;
         this.treeBuilder = new TreeBuilder(reader, writer, settings.pageBytes());
         this.pageBytes = settings.pageBytes();
@@ -66,172 +65,244 @@ private final MergeCursor noChanges = new MergeCursor(List.of(), false);
     }
 
     /** Frees all pages and values under {@code roots}. */
-void freeGroups(List<GroupRoot> roots) {
-List<PageRef> pages = roots.stream().flatMap(root -> root.listTopPages().stream()).toList();
-reader.readAhead(pages.stream().filter(PageWriter::hasReferences).toList());
-pages.forEach(writer::freeSubtree);
-}
+    void freeGroups(List<GroupRoot> roots) {
+        List<PageRef> pages =
+                roots.stream().flatMap(root -> root.listTopPages().stream()).toList();
+        reader.readAhead(pages.stream().filter(PageWriter::hasReferences).toList());
+        pages.forEach(writer::freeSubtree);
+    }
 
-/**
- * Plans an update without reading a page.
- *
- * @param victimKeys the keys of the group's pages and values in the victims, live or not
- */
-Update planUpdate(GroupKey group, GroupRoot root, @Nullable MemtableRows writes, @Nullable MemtableRows victimKeys) { return new Update(group, root, writes, victimKeys); }
+    /**
+     * Plans an update without reading a page.
+     *
+     * @param victimKeys the keys of the group's pages and values in the victims, live or not
+     */
+    Update planUpdate(
+            GroupKey group, GroupRoot root, @Nullable MemtableRows writes, @Nullable MemtableRows victimKeys) {
+        return new Update(group, root, writes, victimKeys);
+    }
 
-/** Reads the deltas and the top pages that {@code updates} need together. */
-void readAhead(List<Update> updates) {
-List<PageRef> pages = new ArrayList<>();
-updates.forEach(update -> update.addNeededPages(pages));
-reader.readAhead(pages);
-}
+    /** Reads the deltas and the top pages that {@code updates} need together. */
+    void readAhead(List<Update> updates) {
+        List<PageRef> pages = new ArrayList<>();
+        updates.forEach(update -> update.addNeededPages(pages));
+        reader.readAhead(pages);
+    }
 
-/** The change of one group. */
-final class Update implements TreeUpdate.ChangeFilter {
-final GroupKey group;
-final GroupRoot root;
-private final @Nullable MemtableRows writes;
-private final @Nullable MemtableRows victimKeys;
-private final List<KeyRange> deletedRanges;
-/** The number of deltas that the new one replaces, unless all are folded. */
-private int mergedCount;
-private boolean isFold;
-private boolean isCompleteFold;
-private long retainedWeight;
+    /** The change of one group. */
+    final class Update implements TreeUpdate.ChangeFilter {
+        final GroupKey group;
+        final GroupRoot root;
+        private final @Nullable MemtableRows writes;
+        private final @Nullable MemtableRows victimKeys;
+        private final List<KeyRange> deletedRanges;
+        /** The number of deltas that the new one replaces, unless all are folded. */
+        private int mergedCount;
 
-private Update(GroupKey group, GroupRoot root, @Nullable MemtableRows writes, @Nullable MemtableRows victimKeys) {
-this.group = group; this.root = root; this.writes = writes; this.victimKeys = victimKeys;
-deletedRanges = writes == null ? List.of() : writes.listDeletedRanges();
-if (writes != null) { planWrites(measureWrites(writes)); }
-}
+        private boolean isFold;
+        private boolean isCompleteFold;
+        private long retainedWeight;
 
-private void planWrites(DeltaSize added) {
-PageRef tree = root.tree();
-DeltaSize total = added.addDeltas(root.deltas());
-mergedCount = countMergedDeltas(root.deltas(), added);
-isCompleteFold = tree == null || (foldsEagerly && total.tombstoneCount() > 0) || total.tombstoneCount() * MIN_ROWS_PER_TOMBSTONE >= tree.count();
-// A delta is not worth writing if one more like it would cause a fold.
-boolean isNearlyFull = computeWeight(total) + added.sizeBytes() >= foldBytes;
-// A delta has no range tombstones, so a range delete is applied to all deltas and the tree at once.
-isFold = isCompleteFold || !deletedRanges.isEmpty() || isNearlyFull;
-if (tree != null && tree.level() == 0) {
-boolean mergesAll = mergedCount > 0 && mergedCount == root.deltas().size();
-isFold |= mergesAll && tree.pageBytes() <= 2 * total.sizeBytes();
-// A read of an evicted group takes a file read for each page. The leaf is in memory now, and is small.
-isFold |= tree.pageBytes() + total.sizeBytes() <= pageBytes && reader.cache.isFull() && reader.cache.wasUsed(tree.address());
-}
-}
+        private Update(
+                GroupKey group, GroupRoot root, @Nullable MemtableRows writes, @Nullable MemtableRows victimKeys) {
+            this.group = group;
+            this.root = root;
+            this.writes = writes;
+            this.victimKeys = victimKeys;
+            deletedRanges = writes == null ? List.of() : writes.listDeletedRanges();
+            if (writes != null) {
+                planWrites(measureWrites(writes));
+            }
+        }
 
-private void addNeededPages(List<PageRef> pages) {
-PageRef tree = root.tree();
-int neededCount = isFold ? root.deltas().size() : Math.max(mergedCount, countDeltasThrough(victims::containsRecord));
-for (int index = 0; index < root.deltas().size(); index++) {
-if (index < neededCount || mayHaveHiddenLargeValue(root.deltas().get(index))) { pages.add(root.deltas().get(index)); }
-}
-if (tree != null && (isFold || mayHaveHiddenLargeValue(tree) || victims.containsRecord(tree) || (tree.level() > 0 && victimKeys != null))) { pages.add(tree); }
-}
+        private void planWrites(DeltaSize added) {
+            PageRef tree = root.tree();
+            DeltaSize total = added.addDeltas(root.deltas());
+            mergedCount = countMergedDeltas(root.deltas(), added);
+            isCompleteFold = tree == null
+                    || (foldsEagerly && total.tombstoneCount() > 0)
+                    || total.tombstoneCount() * MIN_ROWS_PER_TOMBSTONE >= tree.count();
+            // A delta is not worth writing if one more like it would cause a fold.
+            boolean isNearlyFull = computeWeight(total) + added.sizeBytes() >= foldBytes;
+            // A delta has no range tombstones, so a range delete is applied to all deltas and the tree at once.
+            isFold = isCompleteFold || !deletedRanges.isEmpty() || isNearlyFull;
+            if (tree != null && tree.level() == 0) {
+                boolean mergesAll =
+                        mergedCount > 0 && mergedCount == root.deltas().size();
+                isFold |= mergesAll && tree.pageBytes() <= 2 * total.sizeBytes();
+                // A read of an evicted group takes a file read for each page. The leaf is in memory now, and is small.
+                isFold |= tree.pageBytes() + total.sizeBytes() <= pageBytes
+                        && reader.cache.isFull()
+                        && reader.cache.wasUsed(tree.address());
+            }
+        }
 
-private boolean mayHaveHiddenLargeValue(PageRef ref) { return writes != null && PageFinder.mayHaveHiddenLargeValue(ref, writes); }
+        private void addNeededPages(List<PageRef> pages) {
+            PageRef tree = root.tree();
+            int neededCount =
+                    isFold ? root.deltas().size() : Math.max(mergedCount, countDeltasThrough(victims::containsRecord));
+            for (int index = 0; index < root.deltas().size(); index++) {
+                if (index < neededCount || mayHaveHiddenLargeValue(root.deltas().get(index))) {
+                    pages.add(root.deltas().get(index));
+                }
+            }
+            if (tree != null
+                    && (isFold
+                            || mayHaveHiddenLargeValue(tree)
+                            || victims.containsRecord(tree)
+                            || (tree.level() > 0 && victimKeys != null))) {
+                pages.add(tree);
+            }
+        }
 
-/** Returns a root that has the writes, and no record in a victim or in {@code sweep}. */
-GroupRoot writeGroup(@Nullable SweepRange sweep) throws IOException {
-PageRef tree = root.tree();
-List<PageRef> deltas = root.deltas();
-isCompleteFold |= sweep != null;
-Set<Long> rewrittenAddresses = findRewrittenPages();
-boolean rewritesTree = tree != null && rewrittenAddresses.contains(tree.address());
-isFold |= isCompleteFold || (tree != null && rewritesTree && tree.level() == 0);
-mergedCount = isFold ? deltas.size() : Math.max(mergedCount, countDeltasThrough(delta -> victims.containsRecord(delta) || rewrittenAddresses.contains(delta.address())));
-if (writes == null && !isFold && !rewritesTree && mergedCount == 0) { return root; }
-if (isFold || rewritesTree) { reader.readAhead(root.listTopPages()); }
+        private boolean mayHaveHiddenLargeValue(PageRef ref) {
+            return writes != null && PageFinder.mayHaveHiddenLargeValue(ref, writes);
+        }
 
-writer.startGroup(group, writes != null, root, sweep);
-try (MergeCursor changes = openChanges(mergedCount); MergeCursor newerRows = rewritesTree && !isFold ? openChanges(deltas.size()) : noChanges) {
-deltas.subList(0, mergedCount).forEach(writer::freeSubtree);
-changes.seekKey(Keys.EMPTY);
-if (isFold || rewritesTree) { tree = new TreeUpdate(treeBuilder, isFold ? changes : noChanges, newerRows, this, deletedRanges, rewrittenAddresses).updateTree(tree); }
-retainChanges(changes, null);
-}
-return new GroupRoot(prependDelta(deltas.subList(mergedCount, deltas.size())), tree);
-}
+        /** Returns a root that has the writes, and no record in a victim or in {@code sweep}. */
+        GroupRoot writeGroup(@Nullable SweepRange sweep) throws IOException {
+            PageRef tree = root.tree();
+            List<PageRef> deltas = root.deltas();
+            isCompleteFold |= sweep != null;
+            Set<Long> rewrittenAddresses = findRewrittenPages();
+            boolean rewritesTree = tree != null && rewrittenAddresses.contains(tree.address());
+            isFold |= isCompleteFold || (tree != null && rewritesTree && tree.level() == 0);
+            mergedCount = isFold
+                    ? deltas.size()
+                    : Math.max(
+                            mergedCount,
+                            countDeltasThrough(delta ->
+                                    victims.containsRecord(delta) || rewrittenAddresses.contains(delta.address())));
+            if (writes == null && !isFold && !rewritesTree && mergedCount == 0) {
+                return root;
+            }
+            if (isFold || rewritesTree) {
+                reader.readAhead(root.listTopPages());
+            }
 
-private Set<Long> findRewrittenPages() {
-Set<Long> addresses = new HashSet<>();
-if (victimKeys != null) { PageFinder.findVictimPages(reader, root, victimKeys, victims, addresses); }
-if (writes != null && !isCompleteFold && root.hasFlag(PageRef.HAS_LARGE_VALUE)) { PageFinder.findHiddenLargeValues(reader, root, writes, addresses); }
-return addresses;
-}
+            writer.startGroup(group, writes != null, root, sweep);
+            try (MergeCursor changes = openChanges(mergedCount);
+                    MergeCursor newerRows = rewritesTree && !isFold ? openChanges(deltas.size()) : noChanges) {
+                deltas.subList(0, mergedCount).forEach(writer::freeSubtree);
+                changes.seekKey(Keys.EMPTY);
+                if (isFold || rewritesTree) {
+                    tree = new TreeUpdate(
+                                    treeBuilder,
+                                    isFold ? changes : noChanges,
+                                    newerRows,
+                                    this,
+                                    deletedRanges,
+                                    rewrittenAddresses)
+                            .updateTree(tree);
+                }
+                retainChanges(changes, null);
+            }
+            return new GroupRoot(prependDelta(deltas.subList(mergedCount, deltas.size())), tree);
+        }
 
-/** Returns the number of deltas through the oldest that {@code isSelected}. A delta moves with all newer ones, which may hide its rows. */
-private int countDeltasThrough(Predicate<PageRef> isSelected) {
-int count = root.deltas().size();
-while (count > 0 && !isSelected.test(root.deltas().get(count - 1))) { count--; }
-return count;
-}
+        private Set<Long> findRewrittenPages() {
+            Set<Long> addresses = new HashSet<>();
+            if (victimKeys != null) {
+                PageFinder.findVictimPages(reader, root, victimKeys, victims, addresses);
+            }
+            if (writes != null && !isCompleteFold && root.hasFlag(PageRef.HAS_LARGE_VALUE)) {
+                PageFinder.findHiddenLargeValues(reader, root, writes, addresses);
+            }
+            return addresses;
+        }
 
-private MergeCursor openChanges(int deltaCount) {
-MergeCursor changes = new MergeCursor(writes == null ? List.of() : List.of(writes), false);
-for (int index = 0; index < deltaCount; index++) { changes.addOlderLayer(new TreeCursor(reader, Access.UNCACHED, root.deltas().get(index), false, null)); }
-return changes;
-}
+        /** Returns the number of deltas through the oldest that {@code isSelected}. A delta moves with all newer ones, which may hide its rows. */
+        private int countDeltasThrough(Predicate<PageRef> isSelected) {
+            int count = root.deltas().size();
+            while (count > 0 && !isSelected.test(root.deltas().get(count - 1))) {
+                count--;
+            }
+            return count;
+        }
 
-@Override
-public List<Subtree> selectLeaves(List<Subtree> leaves, RowCursor changes) {
-if (isCompleteFold) { return List.of(); }
-List<WeighedLeaf> candidates = new ArrayList<>();
-for (Subtree leaf : leaves) {
-changes.seekKey(leaf.startKey());
-candidates.add(new WeighedLeaf(leaf, computeWeight(measureRows(changes, leaf.end(), minLeafWeight))));
-}
-candidates.sort(Comparator.comparingLong(WeighedLeaf::weight));
-List<Subtree> selected = new ArrayList<>();
-for (WeighedLeaf candidate : candidates) {
-if (candidate.weight() < Math.min(minLeafWeight, (foldBytes * MAX_RETAINED_FRACTION - retainedWeight) * MAX_LEAF_SHARE)) { retainedWeight += candidate.weight(); selected.add(candidate.leaf()); }
-}
-return selected;
-}
+        private MergeCursor openChanges(int deltaCount) {
+            MergeCursor changes = new MergeCursor(writes == null ? List.of() : List.of(writes), false);
+            for (int index = 0; index < deltaCount; index++) {
+                changes.addOlderLayer(
+                        new TreeCursor(reader, Access.UNCACHED, root.deltas().get(index), false, null));
+            }
+            return changes;
+        }
 
-@Override
-public void retainChanges(RowCursor changes, byte @Nullable [] end) throws IOException {
-for (; changes.isBelow(end); changes.advanceRow()) { writer.values.addRow(changes, deltaBuilder); }
-}
+        @Override
+        public List<Subtree> selectLeaves(List<Subtree> leaves, RowCursor changes) {
+            if (isCompleteFold) {
+                return List.of();
+            }
+            List<WeighedLeaf> candidates = new ArrayList<>();
+            for (Subtree leaf : leaves) {
+                changes.seekKey(leaf.startKey());
+                candidates.add(new WeighedLeaf(leaf, computeWeight(measureRows(changes, leaf.end(), minLeafWeight))));
+            }
+            candidates.sort(Comparator.comparingLong(WeighedLeaf::weight));
+            List<Subtree> selected = new ArrayList<>();
+            for (WeighedLeaf candidate : candidates) {
+                if (candidate.weight()
+                        < Math.min(
+                                minLeafWeight, (foldBytes * MAX_RETAINED_FRACTION - retainedWeight) * MAX_LEAF_SHARE)) {
+                    retainedWeight += candidate.weight();
+                    selected.add(candidate.leaf());
+                }
+            }
+            return selected;
+        }
 
-private DeltaSize measureWrites(MemtableRows rows) {
-RowCursor cursor = rows.openCursor(false);
-cursor.seekKey(Keys.EMPTY);
-return measureRows(cursor, null, foldBytes);
-}
+        @Override
+        public void retainChanges(RowCursor changes, byte @Nullable [] end) throws IOException {
+            for (; changes.isBelow(end); changes.advanceRow()) {
+                writer.values.addRow(changes, deltaBuilder);
+            }
+        }
 
-/** Returns the size that the {@code rows} below {@code end} take in a delta. It stops counting at {@code maxBytes}. */
-private DeltaSize measureRows(RowCursor rows, byte @Nullable [] end, int maxBytes) {
-long sizeBytes = 0;
-int tombstoneCount = 0;
-for (; rows.isBelow(end) && sizeBytes < maxBytes; rows.advanceRow()) {
-boolean isPointer = rows.isPointer || (settings.separatesValue(rows.keyBytes, rows.valueBytes) && !group.isShardLog());
-sizeBytes += PageBuilder.ENTRY_OVERHEAD_BYTES + rows.keyBytes + (isPointer ? PageRef.POINTER_BYTES : Math.max(0, rows.valueBytes));
-tombstoneCount += isPointer || rows.isTombstone() ? 1 : 0;
-}
-return new DeltaSize(sizeBytes, tombstoneCount);
-}
-}
+        private DeltaSize measureWrites(MemtableRows rows) {
+            RowCursor cursor = rows.openCursor(false);
+            cursor.seekKey(Keys.EMPTY);
+            return measureRows(cursor, null, foldBytes);
+        }
 
-private List<PageRef> prependDelta(List<PageRef> olderDeltas) throws IOException {
-List<PageRef> deltas = new ArrayList<>(olderDeltas.size() + 1);
-if (deltaBuilder.getEntryCount() > 0) { deltas.add(deltaBuilder.writePage(deltaBuilder.getEntryCount(), writer)); }
-deltas.addAll(olderDeltas);
-return deltas;
-}
+        /** Returns the size that the {@code rows} below {@code end} take in a delta. It stops counting at {@code maxBytes}. */
+        private DeltaSize measureRows(RowCursor rows, byte @Nullable [] end, int maxBytes) {
+            long sizeBytes = 0;
+            int tombstoneCount = 0;
+            for (; rows.isBelow(end) && sizeBytes < maxBytes; rows.advanceRow()) {
+                boolean isPointer = rows.isPointer
+                        || (settings.separatesValue(rows.keyBytes, rows.valueBytes) && !group.isShardLog());
+                sizeBytes += PageBuilder.ENTRY_OVERHEAD_BYTES
+                        + rows.keyBytes
+                        + (isPointer ? PageRef.POINTER_BYTES : Math.max(0, rows.valueBytes));
+                tombstoneCount += isPointer || rows.isTombstone() ? 1 : 0;
+            }
+            return new DeltaSize(sizeBytes, tombstoneCount);
+        }
+    }
 
-private long computeWeight(DeltaSize size) {
+    private List<PageRef> prependDelta(List<PageRef> olderDeltas) throws IOException {
+        List<PageRef> deltas = new ArrayList<>(olderDeltas.size() + 1);
+        if (deltaBuilder.getEntryCount() > 0) {
+            deltas.add(deltaBuilder.writePage(deltaBuilder.getEntryCount(), writer));
+        }
+        deltas.addAll(olderDeltas);
+        return deltas;
+    }
+
+    private long computeWeight(DeltaSize size) {
         return size.sizeBytes() + size.tombstoneCount() * foldBytes / MAX_TOMBSTONE_COUNT;
     }
 
-    private int countMergedDeltas(List<PageRef> deltas, DeltaSize added) {
-if (deltas.isEmpty() || added.sizeBytes() == 0) { return 0; }
-if (deltas.size() < GroupRoot.MAX_DELTA_COUNT) { return deltas.getFirst().pageBytes() < Tune.SMALL && !reader.needsDiskRead(deltas.getFirst()) ? 1 : 0; }
-int count = 0;
-long mergedBytes = added.sizeBytes();
-do { mergedBytes += deltas.get(count++).pageBytes(); } while (count < deltas.size() && deltas.get(count).pageBytes() <= mergedBytes * Tune.RATIO / 10);
-return count; }
-
+    private static int countMergedDeltas(List<PageRef> deltas, DeltaSize added) {
+        if (deltas.size() < GroupRoot.MAX_DELTA_COUNT || added.sizeBytes() == 0) {
+            return 0;
+        }
+        int count = 0;
+        long mergedBytes = added.sizeBytes();
+        do {
+            mergedBytes += deltas.get(count++).pageBytes();
+        } while (count < deltas.size() && deltas.get(count).pageBytes() <= mergedBytes);
+        return count;
+    }
 }

@@ -1,6 +1,7 @@
 package io.kopra.storage.groupstore;
 
 import com.google.common.hash.Hashing;
+
 /** A Bloom filter of the keys of a delta. It is part of the group's root, which stays in memory. An empty filter contains every key. */
 final class KeyFilter {
     /** One byte for each key gives 3% false positives. Each checkpoint writes the whole root, so larger deltas get less. */
@@ -13,11 +14,13 @@ final class KeyFilter {
     private KeyFilter() {}
 
     static byte[] allocateFilter(int keyCount) {
-        return Tune.NOFILTER || keyCount > MAX_KEYS_PER_BYTE * MAX_BYTES ? Keys.EMPTY : new byte[Math.min(keyCount, MAX_BYTES)];
+        return keyCount > MAX_KEYS_PER_BYTE * MAX_BYTES ? Keys.EMPTY : new byte[Math.min(keyCount, MAX_BYTES)];
     }
 
     static long hashKey(byte[] bytes, int offset, int keyBytes) {
-        return Hashing.farmHashFingerprint64().hashBytes(bytes, offset, keyBytes).asLong();
+        return Hashing.farmHashFingerprint64()
+                .hashBytes(bytes, offset, keyBytes)
+                .asLong();
     }
 
     static void addKey(byte[] filter, long keyHash) {

@@ -45,7 +45,11 @@ final class LeakedPages {
     private void countSubtree(PageRef ref) {
         reachableBytes.computeIfPresent(
                 reader.segments.getSegment(ref), (_, byteCount) -> byteCount + ref.storedBytes());
-        if (ref.level() <= 0 && ref.hasFlag(PageRef.HAS_POINTERS)) { try (Page page = reader.readPage(ref, Access.UNCACHED)) { page.listPointers().forEach(this::countSubtree); } } else if (ref.level() > 0) {
+        if (ref.level() <= 0 && ref.hasFlag(PageRef.HAS_POINTERS)) {
+            try (Page page = reader.readPage(ref, Access.UNCACHED)) {
+                page.listPointers().forEach(this::countSubtree);
+            }
+        } else if (ref.level() > 0) {
             try (Page page = reader.readPage(ref, Access.UNCACHED)) {
                 for (int index = 0; index < page.getEntryCount(); index++) {
                     countSubtree(page.getChild(index));

@@ -83,7 +83,7 @@ final class MergeCursor extends RowCursor {
             keyBytes = first.keyBytes;
             valueOffset = first.valueOffset;
             valueBytes = first.valueBytes;
-isPointer = first.isPointer;
+            isPointer = first.isPointer;
         }
     }
 

@@ -1,11 +1,11 @@
 package io.kopra.storage.groupstore;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import io.kopra.core.environment.CacheLines;
 import io.kopra.core.environment.GroupRows;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable sorted array of entries. In an inner page, a key is the lowest of a child, and its value is a {@link PageRef}.
@@ -60,16 +60,23 @@ final class Page implements AutoCloseable {
             int valueBytes = getValueOffset(index + 1) - getValueOffset(index);
             if (getKeyOffset(index + 1) < getKeyOffset(index)
                     || valueBytes < 0
-                    || getValueOffset(index + 1) > getValueOffset(entryCount) || (level > 0 ? !isChildSize(index, valueBytes) : hasTombstoneBit(index) && valueBytes != 0 && valueBytes != PageRef.POINTER_BYTES)) {
+                    || getValueOffset(index + 1) > getValueOffset(entryCount)
+                    || (level > 0
+                            ? !isChildSize(index, valueBytes)
+                            : hasTombstoneBit(index) && valueBytes != 0 && valueBytes != PageRef.POINTER_BYTES)) {
                 return false;
             }
         }
         return true;
     }
 
-    private boolean isChildSize(int index, int valueBytes) { return valueBytes == PageRef.LEGACY_BYTES || (valueBytes > PageRef.LEGACY_BYTES && valueBytes == PageRef.measureRef(buffer, getValueOffset(index))); }
+    private boolean isChildSize(int index, int valueBytes) {
+        return valueBytes == PageRef.LEGACY_BYTES
+                || (valueBytes > PageRef.LEGACY_BYTES
+                        && valueBytes == PageRef.measureRef(buffer, getValueOffset(index)));
+    }
 
-int getEntryCount() {
+    int getEntryCount() {
         return entryCount;
     }
 
@@ -145,32 +152,51 @@ int getEntryCount() {
     }
 
     /** Passes the value of an entry to {@code sink}, unless it is a tombstone or a pointer. */
-void readValue(int index, GroupRows.ValueSink sink) { if (!hasTombstoneBit(index)) { sink.acceptValue(buffer, getValueOffset(index), getInlineBytes(index)); } }
+    void readValue(int index, GroupRows.ValueSink sink) {
+        if (!hasTombstoneBit(index)) {
+            sink.acceptValue(buffer, getValueOffset(index), getInlineBytes(index));
+        }
+    }
 
-/** Returns the size of what the page itself has of an entry's value. */
-int getInlineBytes(int index) { return getValueOffset(index + 1) - getValueOffset(index); }
+    /** Returns the size of what the page itself has of an entry's value. */
+    int getInlineBytes(int index) {
+        return getValueOffset(index + 1) - getValueOffset(index);
+    }
 
-/** Returns null unless the entry's value is outside the page. */
-@Nullable PageRef findPointer(int index) { return hasTombstoneBit(index) && getInlineBytes(index) > 0 ? PageRef.decodePointer(buffer, getValueOffset(index)) : null; }
+    /** Returns null unless the entry's value is outside the page. */
+    @Nullable
+    PageRef findPointer(int index) {
+        return hasTombstoneBit(index) && getInlineBytes(index) > 0
+                ? PageRef.decodePointer(buffer, getValueOffset(index))
+                : null;
+    }
 
-List<PageRef> listPointers() {
-List<PageRef> pointers = new ArrayList<>();
-for (int index = 0; index < entryCount; index++) { PageRef pointer = findPointer(index); if (pointer != null) { pointers.add(pointer); } }
-return pointers;
-}
+    List<PageRef> listPointers() {
+        List<PageRef> pointers = new ArrayList<>();
+        for (int index = 0; index < entryCount; index++) {
+            PageRef pointer = findPointer(index);
+            if (pointer != null) {
+                pointers.add(pointer);
+            }
+        }
+        return pointers;
+    }
 
-PageRef getChild(int index) { return PageRef.decodeRef(buffer, getValueOffset(index), getInlineBytes(index) > PageRef.LEGACY_BYTES, Keys.EMPTY); }
+    PageRef getChild(int index) {
+        return PageRef.decodeRef(
+                buffer, getValueOffset(index), getInlineBytes(index) > PageRef.LEGACY_BYTES, Keys.EMPTY);
+    }
 
-/** Makes an entry the current row of {@code cursor}. */
+    /** Makes an entry the current row of {@code cursor}. */
     void loadRow(int index, RowCursor cursor) {
         cursor.buffer = buffer;
         cursor.keyOffset = getKeyOffset(index);
         cursor.keyBytes = getKeyOffset(index + 1) - cursor.keyOffset;
         cursor.valueOffset = getValueOffset(index);
         int inlineBytes = getValueOffset(index + 1) - cursor.valueOffset;
-boolean hasBit = hasTombstoneBit(index);
-cursor.valueBytes = hasBit && inlineBytes == 0 ? RowCursor.TOMBSTONE : inlineBytes;
-cursor.isPointer = hasBit && inlineBytes > 0;
+        boolean hasBit = hasTombstoneBit(index);
+        cursor.valueBytes = hasBit && inlineBytes == 0 ? RowCursor.TOMBSTONE : inlineBytes;
+        cursor.isPointer = hasBit && inlineBytes > 0;
     }
 
     boolean hasTombstoneBit(int index) {

@@ -1,14 +1,14 @@
 package io.kopra.storage.groupstore;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.google.common.primitives.Chars;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /** Collects entries in key order, and writes prefixes of them as {@link Page}s of one level. */
 final class PageBuilder {
@@ -59,7 +59,7 @@ final class PageBuilder {
     private final Column values = new Column();
 
     /** See {@link Page}. */
-private BitSet tombstoneBits = new BitSet();
+    private BitSet tombstoneBits = new BitSet();
 
     private int entryCount;
 
@@ -67,9 +67,11 @@ private BitSet tombstoneBits = new BitSet();
         this.level = level;
     }
 
-    boolean isDelta() { return level == PageRef.DELTA_LEVEL; }
+    boolean isDelta() {
+        return level == PageRef.DELTA_LEVEL;
+    }
 
-int getEntryCount() {
+    int getEntryCount() {
         return entryCount;
     }
 
@@ -83,7 +85,8 @@ int getEntryCount() {
     }
 
     void addRow(RowCursor row) {
-        if (row.isTombstone() || row.isPointer) { tombstoneBits.set(entryCount);
+        if (row.isTombstone() || row.isPointer) {
+            tombstoneBits.set(entryCount);
         }
         keys.appendEntry(entryCount, row.buffer, row.keyOffset, row.keyBytes);
         values.appendEntry(entryCount++, row.buffer, row.valueOffset, Math.max(0, row.valueBytes));
@@ -95,22 +98,22 @@ int getEntryCount() {
     }
 
     /** Adds the key of {@code row}, with a pointer to its {@code value}. */
-void addPointer(RowCursor row, PageRef value) {
-tombstoneBits.set(entryCount);
-keys.appendEntry(entryCount, row.buffer, row.keyOffset, row.keyBytes);
-values.reserveEntry(entryCount, PageRef.POINTER_BYTES);
-setPointer(entryCount++, value);
-}
+    void addPointer(RowCursor row, PageRef value) {
+        tombstoneBits.set(entryCount);
+        keys.appendEntry(entryCount, row.buffer, row.keyOffset, row.keyBytes);
+        values.reserveEntry(entryCount, PageRef.POINTER_BYTES);
+        setPointer(entryCount++, value);
+    }
 
-private void setPointer(int index, PageRef value) { value.encodePointer(ByteBuffer.wrap(values.bytes, values.offsets[index], PageRef.POINTER_BYTES)); }
+    private void setPointer(int index, PageRef value) {
+        value.encodePointer(ByteBuffer.wrap(values.bytes, values.offsets[index], PageRef.POINTER_BYTES));
+    }
 
-void addChild(byte[] firstKey, PageRef child) {
+    void addChild(byte[] firstKey, PageRef child) {
         keys.appendEntry(entryCount, ByteBuffer.wrap(firstKey), 0, firstKey.length);
         int offset = values.reserveEntry(entryCount++, child.getEncodedBytes());
         child.encodeRef(ByteBuffer.wrap(values.bytes, offset, child.getEncodedBytes()));
     }
-
-    
 
     PageRef removeOnlyChild() {
         entryCount = 0;
@@ -121,8 +124,10 @@ void addChild(byte[] firstKey, PageRef child) {
     void addEntries(Page page, int startIndex, int endIndex) {
         int firstAddedIndex = entryCount;
         for (int index = startIndex; index < endIndex; index++) {
-            if (page.hasTombstoneBit(index)) { tombstoneBits.set(entryCount); }
-keys.reserveEntry(entryCount, page.getKeyOffset(index + 1) - page.getKeyOffset(index));
+            if (page.hasTombstoneBit(index)) {
+                tombstoneBits.set(entryCount);
+            }
+            keys.reserveEntry(entryCount, page.getKeyOffset(index + 1) - page.getKeyOffset(index));
             values.reserveEntry(entryCount++, page.getValueOffset(index + 1) - page.getValueOffset(index));
         }
         keys.fillEntries(firstAddedIndex, entryCount, page.getBuffer(), page.getKeyOffset(startIndex));
@@ -132,7 +137,7 @@ keys.reserveEntry(entryCount, page.getKeyOffset(index + 1) - page.getKeyOffset(i
     /** Writes the first {@code count} entries as a page, and removes them. */
     PageRef writePage(int count, PageWriter writer) throws IOException {
         int flags = level > 0 ? combineChildFlags(count) : retainValues(count, writer.values);
-int keysOffset = Page.measureHeader(count);
+        int keysOffset = Page.measureHeader(count);
         int valuesOffset = keysOffset + keys.offsets[count];
         ByteBuffer page = writer.startPage(measurePage(count)).putChar(Chars.checkedCast(count));
         for (int index = 0; index < count; index++) {
@@ -141,44 +146,65 @@ int keysOffset = Page.measureHeader(count);
         }
         writeTombstones(count, page);
         page.put(keys.bytes, 0, keys.offsets[count]).put(values.bytes, 0, values.offsets[count]);
-        PageRef ref = writer.finishPage(level, computeRefCount(count), flags, buildKeyFilter(count), copyFirstKey(), level == 0 && count < entryCount);
+        PageRef ref = writer.finishPage(
+                level,
+                computeRefCount(count),
+                flags,
+                buildKeyFilter(count),
+                copyFirstKey(),
+                level == 0 && count < entryCount);
         entryCount -= count;
         keys.removePrefix(count, entryCount);
         values.removePrefix(count, entryCount);
-        if (!tombstoneBits.isEmpty()) { tombstoneBits = tombstoneBits.get(count, count + entryCount); }
-return ref; }
+        if (!tombstoneBits.isEmpty()) {
+            tombstoneBits = tombstoneBits.get(count, count + entryCount);
+        }
+        return ref;
+    }
 
-private int combineChildFlags(int count) {
-int flags = 0;
-for (int index = 0; index < count; index++) { flags |= getChild(index).flags(); }
-return flags & ~PageRef.IS_LEGACY;
-}
+    private int combineChildFlags(int count) {
+        int flags = 0;
+        for (int index = 0; index < count; index++) {
+            flags |= getChild(index).flags();
+        }
+        return flags & ~PageRef.IS_LEGACY;
+    }
 
-/** Keeps the values of the first {@code count} entries live, moves those that must move, and returns the flags of their page. */
-private int retainValues(int count, ValueWriter writer) throws IOException {
-int maxValueBytes = 0;
-for (int index = 0; index < count && values.offsets[count] >= PageRef.LARGE_VALUE_BYTES; index++) { maxValueBytes = Math.max(maxValueBytes, values.offsets[index + 1] - values.offsets[index]); }
-int flags = 0;
-ByteBuffer buffer = ByteBuffer.wrap(values.bytes);
-List<ValueWriter.Move> moves = new ArrayList<>();
-for (int index = tombstoneBits.nextSetBit(0); index >= 0 && index < count; index = tombstoneBits.nextSetBit(index + 1)) {
-if (values.offsets[index + 1] > values.offsets[index]) {
-PageRef value = PageRef.decodePointer(buffer, values.offsets[index]);
-flags = PageRef.HAS_POINTERS;
-maxValueBytes = Math.max(maxValueBytes, value.pageBytes());
-byte[] key = Arrays.copyOfRange(keys.bytes, keys.offsets[index], keys.offsets[index + 1]);
-if (!writer.tryRetainValue(key, value)) { moves.add(new ValueWriter.Move(index, key, value)); }
-}
-}
-writer.moveValues(moves, (value, index) -> setPointer(index, value));
-return maxValueBytes >= PageRef.LARGE_VALUE_BYTES ? flags | PageRef.HAS_LARGE_VALUE : flags;
-}
+    /** Keeps the values of the first {@code count} entries live, moves those that must move, and returns the flags of their page. */
+    private int retainValues(int count, ValueWriter writer) throws IOException {
+        int maxValueBytes = 0;
+        for (int index = 0; index < count && values.offsets[count] >= PageRef.LARGE_VALUE_BYTES; index++) {
+            maxValueBytes = Math.max(maxValueBytes, values.offsets[index + 1] - values.offsets[index]);
+        }
+        int flags = 0;
+        ByteBuffer buffer = ByteBuffer.wrap(values.bytes);
+        List<ValueWriter.Move> moves = new ArrayList<>();
+        for (int index = tombstoneBits.nextSetBit(0);
+                index >= 0 && index < count;
+                index = tombstoneBits.nextSetBit(index + 1)) {
+            if (values.offsets[index + 1] > values.offsets[index]) {
+                PageRef value = PageRef.decodePointer(buffer, values.offsets[index]);
+                flags = PageRef.HAS_POINTERS;
+                maxValueBytes = Math.max(maxValueBytes, value.pageBytes());
+                byte[] key = Arrays.copyOfRange(keys.bytes, keys.offsets[index], keys.offsets[index + 1]);
+                if (!writer.tryRetainValue(key, value)) {
+                    moves.add(new ValueWriter.Move(index, key, value));
+                }
+            }
+        }
+        writer.moveValues(moves, (value, index) -> setPointer(index, value));
+        return maxValueBytes >= PageRef.LARGE_VALUE_BYTES ? flags | PageRef.HAS_LARGE_VALUE : flags;
+    }
 
-private byte[] buildKeyFilter(int count) {
-byte[] filter = level == PageRef.DELTA_LEVEL ? KeyFilter.allocateFilter(count) : Keys.EMPTY;
-for (int index = 0; index < count && filter.length > 0; index++) { KeyFilter.addKey(filter, KeyFilter.hashKey(keys.bytes, keys.offsets[index], keys.offsets[index + 1] - keys.offsets[index])); }
-return filter;
-}
+    private byte[] buildKeyFilter(int count) {
+        byte[] filter = level == PageRef.DELTA_LEVEL ? KeyFilter.allocateFilter(count) : Keys.EMPTY;
+        for (int index = 0; index < count && filter.length > 0; index++) {
+            KeyFilter.addKey(
+                    filter,
+                    KeyFilter.hashKey(keys.bytes, keys.offsets[index], keys.offsets[index + 1] - keys.offsets[index]));
+        }
+        return filter;
+    }
 
     private void writeTombstones(int count, ByteBuffer page) {
         int index = tombstoneBits.nextSetBit(0);
@@ -204,6 +230,10 @@ return filter;
     }
 
     private PageRef getChild(int index) {
-        return PageRef.decodeRef(ByteBuffer.wrap(values.bytes), values.offsets[index], values.offsets[index + 1] - values.offsets[index] > PageRef.LEGACY_BYTES, Keys.EMPTY);
+        return PageRef.decodeRef(
+                ByteBuffer.wrap(values.bytes),
+                values.offsets[index],
+                values.offsets[index + 1] - values.offsets[index] > PageRef.LEGACY_BYTES,
+                Keys.EMPTY);
     }
 }

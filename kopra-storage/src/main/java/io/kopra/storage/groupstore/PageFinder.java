@@ -1,10 +1,11 @@
 package io.kopra.storage.groupstore;
 
 import com.google.common.collect.Lists;
-import java.util.stream.IntStream;
 import io.kopra.storage.FileRange;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+
 /** Finds the pages of a group that a checkpoint must rewrite, along the paths to some keys. It reads the children of a page together. */
 abstract class PageFinder {
     final RowCursor keys;
@@ -20,7 +21,8 @@ abstract class PageFinder {
     }
 
     /** Adds to {@code addresses} the pages that are in a victim or point to a value there, and their ancestors. */
-    static void findVictimPages(PageReader reader, GroupRoot root, MemtableRows victimKeys, Victims victims, Set<Long> addresses) {
+    static void findVictimPages(
+            PageReader reader, GroupRoot root, MemtableRows victimKeys, Victims victims, Set<Long> addresses) {
         boolean hasValueKeys = SegmentSummary.hasValueKeys(victimKeys);
         new PageFinder(reader, victimKeys, SegmentSummary.hasOmittedKeys(victimKeys), addresses) {
             @Override
@@ -30,7 +32,11 @@ abstract class PageFinder {
 
             @Override
             boolean needsPage(PageRef ref) {
-                return ref.level() > 0 || (hasValueKeys && ref.hasFlag(PageRef.HAS_POINTERS) && !matchesRef(ref) && victims.hasBudget());
+                return ref.level() > 0
+                        || (hasValueKeys
+                                && ref.hasFlag(PageRef.HAS_POINTERS)
+                                && !matchesRef(ref)
+                                && victims.hasBudget());
             }
 
             @Override
@@ -58,7 +64,9 @@ abstract class PageFinder {
                 for (keys.seekKey(subtree.startKey()); keys.isBelow(subtree.end()); keys.advanceRow()) {
                     int index = page.searchKey(keys.copyKey());
                     PageRef pointer = index < 0 ? null : page.findPointer(index);
-                    if (index >= 0 && (pointer == null ? page.getInlineBytes(index) : pointer.pageBytes()) >= PageRef.LARGE_VALUE_BYTES) {
+                    if (index >= 0
+                            && (pointer == null ? page.getInlineBytes(index) : pointer.pageBytes())
+                                    >= PageRef.LARGE_VALUE_BYTES) {
                         return true;
                     }
                 }
@@ -74,7 +82,8 @@ abstract class PageFinder {
         }
         RowCursor cursor = writes.openCursor(false);
         cursor.seekKey(Keys.EMPTY);
-        while (cursor.isValid && !KeyFilter.mayContainKey(ref.keyFilter(), KeyFilter.hashKey(cursor.copyKey(), 0, cursor.keyBytes))) {
+        while (cursor.isValid
+                && !KeyFilter.mayContainKey(ref.keyFilter(), KeyFilter.hashKey(cursor.copyKey(), 0, cursor.keyBytes))) {
             cursor.advanceRow();
         }
         return cursor.isValid;
@@ -111,11 +120,14 @@ abstract class PageFinder {
     private boolean searchChildren(Subtree parent, Page page) {
         keys.seekKey(parent.startKey());
         List<Subtree> children = visitsAllPaths
-                ? IntStream.range(0, page.getEntryCount()).mapToObj(index -> Subtree.createChild(page, index, Keys.EMPTY, parent.end())).toList()
+                ? IntStream.range(0, page.getEntryCount())
+                        .mapToObj(index -> Subtree.createChild(page, index, Keys.EMPTY, parent.end()))
+                        .toList()
                 : Subtree.listChildren(page, keys, parent.end());
         boolean hasMatch = false;
         for (List<Subtree> batch : Lists.partition(children, FileRange.MAX_BATCH_SIZE)) {
-            reader.readAhead(batch.stream().map(Subtree::ref).filter(this::needsPage).toList());
+            reader.readAhead(
+                    batch.stream().map(Subtree::ref).filter(this::needsPage).toList());
             for (Subtree child : batch) {
                 hasMatch |= searchSubtree(child);
             }

@@ -20,11 +20,15 @@ final class PageReader {
     final BlockCache cache;
     private final Consumer<Throwable> failureListener;
     private final boolean isShared;
-private @Nullable ReadAheadBuffer readAheadBuffer;
+    private @Nullable ReadAheadBuffer readAheadBuffer;
 
-    PageReader(SegmentSet segments, BlockCache cache, Consumer<Throwable> failureListener) { this(segments, cache, failureListener, true); }
+    PageReader(SegmentSet segments, BlockCache cache, Consumer<Throwable> failureListener) {
+        this(segments, cache, failureListener, true);
+    }
 
-private PageReader(SegmentSet segments, BlockCache cache, Consumer<Throwable> failureListener, boolean isShared) { this.isShared = isShared; this.segments = segments;
+    private PageReader(SegmentSet segments, BlockCache cache, Consumer<Throwable> failureListener, boolean isShared) {
+        this.isShared = isShared;
+        this.segments = segments;
         this.cache = cache;
         this.failureListener = failureListener;
     }
@@ -36,9 +40,12 @@ private PageReader(SegmentSet segments, BlockCache cache, Consumer<Throwable> fa
 
     /** Returns whether a read of {@code ref} would probably wait for the disk. */
     boolean needsDiskRead(PageRef ref) {
-        return !cache.mayContain(ref.address()) && !hasBufferedRecord(ref); }
+        return !cache.mayContain(ref.address()) && !hasBufferedRecord(ref);
+    }
 
-boolean hasBufferedRecord(PageRef ref) { return readAheadBuffer != null && readAheadBuffer.containsRecord(ref); }
+    boolean hasBufferedRecord(PageRef ref) {
+        return readAheadBuffer != null && readAheadBuffer.containsRecord(ref);
+    }
 
     /** Reads those of {@code refs} together that are not in memory. The first are the most urgent. */
     void readAhead(List<PageRef> refs) {
@@ -48,10 +55,18 @@ boolean hasBufferedRecord(PageRef ref) { return readAheadBuffer != null && readA
                 missing.add(ref);
             }
         }
-        if (missing.size() > 1) { bufferRecords(missing); } }
+        if (missing.size() > 1) {
+            bufferRecords(missing);
+        }
+    }
 
-/** Like {@link #readAhead}, also for cached content, whose record a move needs. */
-void bufferRecords(List<PageRef> refs) { if (readAheadBuffer == null) { readAheadBuffer = new ReadAheadBuffer(segments); } readAheadBuffer.readRecords(refs); }
+    /** Like {@link #readAhead}, also for cached content, whose record a move needs. */
+    void bufferRecords(List<PageRef> refs) {
+        if (readAheadBuffer == null) {
+            readAheadBuffer = new ReadAheadBuffer(segments);
+        }
+        readAheadBuffer.readRecords(refs);
+    }
 
     /** Returns a verified record, which is valid until the thread's next read. */
     ByteBuffer readRecord(PageRef ref) throws IOException {
@@ -60,13 +75,16 @@ void bufferRecords(List<PageRef> refs) { if (readAheadBuffer == null) { readAhea
     }
     /** Returns the page, which the caller closes. */
     Page readPage(PageRef ref, Access access) {
-PinnedBytes content = readContent(ref, access);
-Page page = new Page(content);
-if (content.pinCounts() != null) { page.prefetchKeys(); }
-return page; }
+        PinnedBytes content = readContent(ref, access);
+        Page page = new Page(content);
+        if (content.pinCounts() != null) {
+            page.prefetchKeys();
+        }
+        return page;
+    }
 
-/** Returns the content of a page or a value, which the caller closes. */
-PinnedBytes readContent(PageRef ref, Access access) {
+    /** Returns the content of a page or a value, which the caller closes. */
+    PinnedBytes readContent(PageRef ref, Access access) {
         if (access == Access.UNCACHED) {
             segments.countStep();
         }
@@ -80,13 +98,20 @@ PinnedBytes readContent(PageRef ref, Access access) {
                 throw CacheMissException.INSTANCE;
             }
             // A checkpoint or a background scan may need a page twice, and no cache keeps it.
-if (cached == null && !isShared && (access == Access.UNCACHED || ref.storedBytes() > Segment.READ_BUFFER_BYTES / 2) && needsDiskRead(ref) && segments.hasSegment(ref)) { bufferRecords(List.of(ref)); }
-content = loadContent(ref, cached);
+            if (cached == null
+                    && !isShared
+                    && (access == Access.UNCACHED || ref.storedBytes() > Segment.READ_BUFFER_BYTES / 2)
+                    && needsDiskRead(ref)
+                    && segments.hasSegment(ref)) {
+                bufferRecords(List.of(ref));
+            }
+            content = loadContent(ref, cached);
         }
         if (access == Access.BLOCKING && !cache.isBusy()) {
             cache.putEntry(ref.address(), content, content.length);
         }
-        return new PinnedBytes(content); }
+        return new PinnedBytes(content);
+    }
 
     /** Overlaps the cache misses of finding the deltas and the top page of {@code root}. */
     void prefetchPages(GroupRoot root) {
@@ -104,24 +129,33 @@ content = loadContent(ref, cached);
     /** Passes the value of {@code key} among the rows under {@code root} to {@code sink}, if there is one. */
     void readValue(GroupRoot root, byte[] key, Access access, GroupRows.ValueSink sink) {
         long keyHash = root.deltas().isEmpty() ? 0 : KeyFilter.hashKey(key, 0, key.length);
-for (int deltaIndex = 0; deltaIndex < root.deltas().size(); deltaIndex++) {
-PageRef delta = root.deltas().get(deltaIndex);
-if (KeyFilter.mayContainKey(delta.keyFilter(), keyHash) && searchTree(root, delta, key, access, sink)) { return; }
-}
-if (root.tree() != null) { boolean _ = searchTree(root, root.tree(), key, access, sink); }
-}
+        for (int deltaIndex = 0; deltaIndex < root.deltas().size(); deltaIndex++) {
+            PageRef delta = root.deltas().get(deltaIndex);
+            if (KeyFilter.mayContainKey(delta.keyFilter(), keyHash) && searchTree(root, delta, key, access, sink)) {
+                return;
+            }
+        }
+        if (root.tree() != null) {
+            boolean _ = searchTree(root, root.tree(), key, access, sink);
+        }
+    }
 
-/** The request's next read probably needs the newest delta, which has the rows that every commit changes. */
-private void readWithNewestDelta(GroupRoot root, PageRef top) {
-if (!root.deltas().isEmpty() && needsDiskRead(top)) {
-PageRef newest = root.deltas().getFirst();
-if (newest.address() != top.address() && needsDiskRead(newest)) { readAhead(List.of(top, newest)); readContent(newest, Access.BLOCKING).close(); }
-}
-}
+    /** The request's next read probably needs the newest delta, which has the rows that every commit changes. */
+    private void readWithNewestDelta(GroupRoot root, PageRef top) {
+        if (!root.deltas().isEmpty() && needsDiskRead(top)) {
+            PageRef newest = root.deltas().getFirst();
+            if (newest.address() != top.address() && needsDiskRead(newest)) {
+                readAhead(List.of(top, newest));
+                readContent(newest, Access.BLOCKING).close();
+            }
+        }
+    }
 
     /** Returns whether the tree or delta {@code top} has a value or a tombstone for {@code key}. */
     private boolean searchTree(GroupRoot root, PageRef top, byte[] key, Access access, GroupRows.ValueSink sink) {
-if (access == Access.BLOCKING) { readWithNewestDelta(root, top); }
+        if (access == Access.BLOCKING) {
+            readWithNewestDelta(root, top);
+        }
         for (PageRef ref = top; ref != null; ) {
             try (Page page = readPage(ref, access)) {
                 int index = page.searchKey(key);
@@ -139,16 +173,23 @@ if (access == Access.BLOCKING) { readWithNewestDelta(root, top); }
     }
 
     private void readValue(Page page, int index, Access access, GroupRows.ValueSink sink) {
-PageRef pointer = page.findPointer(index);
-if (pointer == null) { page.readValue(index, sink); return; }
-try (PinnedBytes value = readContent(pointer, access)) { sink.acceptValue(value.buffer(), value.offset(), value.sizeBytes()); }
-}
+        PageRef pointer = page.findPointer(index);
+        if (pointer == null) {
+            page.readValue(index, sink);
+            return;
+        }
+        try (PinnedBytes value = readContent(pointer, access)) {
+            sink.acceptValue(value.buffer(), value.offset(), value.sizeBytes());
+        }
+    }
 
-/** Returns the content of the verified record of a page or a value. */
+    /** Returns the content of the verified record of a page or a value. */
     static byte[] decodePage(ByteBuffer record, PageRef ref) {
         byte[] content = RecordCodec.decodeRecord(record, ref.address());
         if (content.length != ref.pageBytes()
-                || (ref.level() != PageRef.VALUE_LEVEL && (content.length < Short.BYTES || !new Page(new PinnedBytes(content)).isWellFormed(ref.level())))) {
+                || (ref.level() != PageRef.VALUE_LEVEL
+                        && (content.length < Short.BYTES
+                                || !new Page(new PinnedBytes(content)).isWellFormed(ref.level())))) {
             throw RecordCodec.createDamageFailure(ref.address(), "is not the page that its reference describes");
         }
         return content;

@@ -1,21 +1,21 @@
 package io.kopra.storage.groupstore;
 
 import com.google.common.collect.Lists;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
 import io.kopra.storage.FileRange;
-import java.util.List;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes, moves and frees pages for one thread of a checkpoint. */
 final class PageWriter {
     private static final int EVICTIONS_PER_PREFETCH = 64;
 
     final ValueWriter values;
-private final PageReader reader;
+    private final PageReader reader;
     private final CheckpointOutput output;
 
     private final RecordCodec codec = new RecordCodec();
@@ -27,21 +27,33 @@ private final PageReader reader;
     private byte[] content = Keys.EMPTY;
     private int contentBytes;
     private @Nullable SweepRange sweep;
-boolean isMoving;
+    private boolean isMovingLeaf;
 
-PageWriter(PageReader reader, CheckpointOutput output, GroupStoreSettings settings) {
+    PageWriter(PageReader reader, CheckpointOutput output, GroupStoreSettings settings) {
         this.reader = reader;
-        this.output = output; this.values = new ValueWriter(reader, this, output, settings); }
+        this.output = output;
+        this.values = new ValueWriter(reader, this, output, settings);
+    }
 
-GroupKey getGroup() { return group; }
+    GroupKey getGroup() {
+        return group;
+    }
 
-boolean isGroupActive() { return isGroupActive; }
+    boolean isGroupActive() {
+        return isGroupActive;
+    }
 
-/** Returns null unless the erasure sweep is at the current group. */
-@Nullable SweepRange getSweep() { return sweep; }
+    /** Returns null unless the erasure sweep is at the current group. */
+    @Nullable
+    SweepRange getSweep() {
+        return sweep;
+    }
 
     /** Names the owner of the next pages. A group {@code isActive} if it was written since the last checkpoint. */
-    void startGroup(GroupKey nextGroup, boolean isActive, GroupRoot root, @Nullable SweepRange groupSweep) { group = nextGroup; sweep = groupSweep; values.startGroup(root.tree());
+    void startGroup(GroupKey nextGroup, boolean isActive, GroupRoot root, @Nullable SweepRange groupSweep) {
+        group = nextGroup;
+        sweep = groupSweep;
+        values.startGroup(root.tree());
         isGroupActive = isActive;
         cachesLeaves = true;
         // At a follower only later checkpoints read the pages, and they can afford to decompress them.
@@ -56,6 +68,11 @@ boolean isGroupActive() { return isGroupActive; }
         cachesLeaves = reader.cache.mayContain(replacedLeaf.address());
     }
 
+    /** A leaf that has outlived its segment will probably outlive the next one too. */
+    void setMovingLeaf(boolean value) {
+        isMovingLeaf = value;
+    }
+
     /** Returns the buffer to fill before {@link #finishPage}. */
     ByteBuffer startPage(int pageBytes) {
         if (content.length < pageBytes) {
@@ -66,14 +83,18 @@ boolean isGroupActive() { return isGroupActive; }
     }
 
     /** A page {@code isSplitOff} if it is full, and so is unlikely to be rewritten soon. */
-    PageRef finishPage(int level, int count, int flags, byte[] keyFilter, byte[] firstKey, boolean isSplitOff) throws IOException {
+    PageRef finishPage(int level, int count, int flags, byte[] keyFilter, byte[] firstKey, boolean isSplitOff)
+            throws IOException {
         boolean isDelta = level == PageRef.DELTA_LEVEL;
         ByteBuffer record = codec.encodeRecord(content, contentBytes);
-        SegmentWriter segments = isDelta && isGroupActive ? output.getWriter(CheckpointOutput.Kind.DELTAS) : selectTreeSegments();
+        SegmentWriter segments =
+                isDelta && isGroupActive ? output.getWriter(CheckpointOutput.Kind.DELTAS) : selectTreeSegments();
         long address = segments.appendPage(record, group, isDelta ? null : firstKey);
         values.finishPage();
         boolean isNeededSoon = !isSplitOff && (level != 0 || cachesLeaves);
-        if (isGroupActive && (level > 0 || !group.isShardLog()) && (isNeededSoon || reader.cache.hasSpareRoom())) {
+        if ((isGroupActive || (isMovingLeaf && cachesLeaves))
+                && (level > 0 || !group.isShardLog())
+                && (isNeededSoon || reader.cache.hasSpareRoom())) {
             if (cachesRecords && record.limit() < contentBytes) {
                 reader.cache.putEntry(address, Keys.copyBytes(record, 0, record.limit()), record.limit());
             } else {
@@ -84,52 +105,76 @@ boolean isGroupActive() { return isGroupActive; }
     }
 
     private SegmentWriter selectTreeSegments() {
-if (Tune.MOVED == 1 && (sweep != null || isMoving)) { return output.getWriter(CheckpointOutput.Kind.MOVED_TREES); }
-return output.getWriter(group.isShardLog() ? CheckpointOutput.Kind.SHARD_LOGS : CheckpointOutput.Kind.TREES); }
+        if (group.isShardLog()) {
+            return output.getWriter(CheckpointOutput.Kind.SHARD_LOGS);
+        }
+        return output.getWriter(
+                sweep != null || isMovingLeaf ? CheckpointOutput.Kind.MOVED_TREES : CheckpointOutput.Kind.TREES);
+    }
 
-/** Copies the record of a leaf without pointers, and returns the new reference. */
-PageRef copyLeaf(PageRef ref, byte[] firstKey) throws IOException {
-return ref.moveToAddress(selectTreeSegments().appendPage(reader.readRecord(ref), group, firstKey));
-}
+    /** Copies the record of a leaf without pointers, and returns the new reference. */
+    PageRef copyLeaf(PageRef ref, byte[] firstKey) throws IOException {
+        return ref.moveToAddress(selectTreeSegments().appendPage(reader.readRecord(ref), group, firstKey));
+    }
 
-/** Caches the content of {@code ref} under {@code newAddress} instead, if it is cached. */
-void moveCacheEntry(PageRef ref, long newAddress) {
-try (PinnedBytes cached = reader.cache.findEntry(ref.address(), false)) {
-if (cached != null) { reader.cache.putEntry(newAddress, Keys.copyBytes(cached.buffer(), cached.offset(), cached.sizeBytes()), cached.sizeBytes()); obsoleteAddresses.add(ref.address()); }
-}
-}
+    /** Caches the content of {@code ref} under {@code newAddress} instead, if it is cached. */
+    void moveCacheEntry(PageRef ref, long newAddress) {
+        try (PinnedBytes cached = reader.cache.findEntry(ref.address(), false)) {
+            if (cached != null) {
+                reader.cache.putEntry(
+                        newAddress,
+                        Keys.copyBytes(cached.buffer(), cached.offset(), cached.sizeBytes()),
+                        cached.sizeBytes());
+                obsoleteAddresses.add(ref.address());
+            }
+        }
+    }
 
-/** Records that the new checkpoint does not refer to {@code page} and its values. Older ones can still read them. */
-void freePage(PageRef ref, Page page) {
-if (ref.level() <= 0 && ref.hasFlag(PageRef.HAS_POINTERS)) {
-for (PageRef value : page.listPointers()) { reader.segments.getSegment(value).freedBytes.addAndGet(value.storedBytes()); }
-}
-freeRecord(ref);
-}
+    /** Records that the new checkpoint does not refer to {@code page} and its values. Older ones can still read them. */
+    void freePage(PageRef ref, Page page) {
+        if (ref.level() <= 0 && ref.hasFlag(PageRef.HAS_POINTERS)) {
+            for (PageRef value : page.listPointers()) {
+                reader.segments.getSegment(value).freedBytes.addAndGet(value.storedBytes());
+            }
+        }
+        freeRecord(ref);
+    }
 
-/** Frees a tree or a delta. It reads only inner pages and pages with pointers. */
-void freeSubtree(PageRef ref) {
-if (!hasReferences(ref)) { freeRecord(ref); return; }
-try (Page page = reader.readPage(ref, Access.UNCACHED)) {
-if (ref.level() > 0) {
-for (List<PageRef> children : Lists.partition(IntStream.range(0, page.getEntryCount()).mapToObj(page::getChild).toList(), FileRange.MAX_BATCH_SIZE)) {
-reader.readAhead(children.stream().filter(PageWriter::hasReferences).toList());
-children.forEach(this::freeSubtree);
-}
-}
-freePage(ref, page);
-}
-}
+    /** Frees a tree or a delta. It reads only inner pages and pages with pointers. */
+    void freeSubtree(PageRef ref) {
+        if (!hasReferences(ref)) {
+            freeRecord(ref);
+            return;
+        }
+        try (Page page = reader.readPage(ref, Access.UNCACHED)) {
+            if (ref.level() > 0) {
+                for (List<PageRef> children : Lists.partition(
+                        IntStream.range(0, page.getEntryCount())
+                                .mapToObj(page::getChild)
+                                .toList(),
+                        FileRange.MAX_BATCH_SIZE)) {
+                    reader.readAhead(
+                            children.stream().filter(PageWriter::hasReferences).toList());
+                    children.forEach(this::freeSubtree);
+                }
+            }
+            freePage(ref, page);
+        }
+    }
 
-static boolean hasReferences(PageRef ref) { return ref.level() > 0 || ref.hasFlag(PageRef.HAS_POINTERS); }
+    static boolean hasReferences(PageRef ref) {
+        return ref.level() > 0 || ref.hasFlag(PageRef.HAS_POINTERS);
+    }
 
-private void freeRecord(PageRef ref) {
-reader.segments.countStep();
-reader.segments.getSegment(ref).freedBytes.addAndGet(ref.storedBytes());
-if (reader.cache.mayContain(ref.address())) { obsoleteAddresses.add(ref.address()); }
-}
+    private void freeRecord(PageRef ref) {
+        reader.segments.countStep();
+        reader.segments.getSegment(ref).freedBytes.addAndGet(ref.storedBytes());
+        if (reader.cache.mayContain(ref.address())) {
+            obsoleteAddresses.add(ref.address());
+        }
+    }
 
-/** Removes the freed pages from the cache. Called once, after the checkpoint is published. */
+    /** Removes the freed pages from the cache. Called once, after the checkpoint is published. */
     void evictFreedPages() {
         long[] addresses = obsoleteAddresses.build().toArray();
         for (int start = 0; start < addresses.length; start += EVICTIONS_PER_PREFETCH) {

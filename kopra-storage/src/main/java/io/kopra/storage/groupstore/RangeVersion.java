@@ -1,8 +1,8 @@
 package io.kopra.storage.groupstore;
 
-import java.util.ArrayList;
 import com.google.common.hash.PrimitiveSink;
 import com.google.common.primitives.Longs;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -16,7 +16,10 @@ record RangeVersion(PageReader reader, KeyRange range, PrimitiveSink sink) {
         DELETED_RANGE,
         ROW,
         TOMBSTONE,
-        POINTER, VALUE, LEAF }
+        POINTER,
+        VALUE,
+        LEAF
+    }
 
     void describeRows(List<MemtableRows> memtables, GroupRoot root) {
         putFields(Tag.BOUNDS, range.start(), range.end());
@@ -30,21 +33,28 @@ record RangeVersion(PageReader reader, KeyRange range, PrimitiveSink sink) {
         }
         reader.readAhead(root.listTopPages());
         List<PageRef> values = new ArrayList<>();
-try (MergeCursor changes = new MergeCursor(memtables, false)) {
+        try (MergeCursor changes = new MergeCursor(memtables, false)) {
             root.deltas()
                     .forEach(delta ->
                             changes.addOlderLayer(new TreeCursor(reader, Access.UNCACHED, delta, false, null)));
             for (changes.seekKey(range.start()); changes.isBelow(range.end()); changes.advanceRow()) {
                 if (changes.isTombstone()) {
                     putFields(Tag.TOMBSTONE, changes.copyKey());
-                } else if (changes.isPointer) { putFields(Tag.POINTER, changes.copyKey()); values.add(changes.getPointer()); } else {
+                } else if (changes.isPointer) {
+                    putFields(Tag.POINTER, changes.copyKey());
+                    values.add(changes.getPointer());
+                } else {
                     putFields(Tag.ROW, changes.copyKey(), changes.copyValueBytes());
                 }
             }
         }
         reader.readAhead(values);
-for (PageRef pointer : values) { try (PinnedBytes value = reader.readContent(pointer, Access.UNCACHED)) { putFields(Tag.VALUE, Keys.copyBytes(value.buffer(), value.offset(), value.sizeBytes())); } }
-if (root.tree() != null) {
+        for (PageRef pointer : values) {
+            try (PinnedBytes value = reader.readContent(pointer, Access.UNCACHED)) {
+                putFields(Tag.VALUE, Keys.copyBytes(value.buffer(), value.offset(), value.sizeBytes()));
+            }
+        }
+        if (root.tree() != null) {
             describeSubtree(root.tree());
         }
     }

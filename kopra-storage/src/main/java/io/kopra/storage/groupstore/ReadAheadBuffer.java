@@ -1,7 +1,7 @@
 package io.kopra.storage.groupstore;
 
-import io.kopra.api.Limits;
 import com.google.common.collect.Lists;
+import io.kopra.api.Limits;
 import io.kopra.storage.FileRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

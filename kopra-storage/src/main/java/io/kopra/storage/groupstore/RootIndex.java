@@ -1,7 +1,6 @@
 package io.kopra.storage.groupstore;
 
 import com.google.common.primitives.Shorts;
-import com.google.common.primitives.SignedBytes;
 import com.google.protobuf.ByteString;
 import io.kopra.core.environment.CacheMissException;
 import java.nio.ByteBuffer;
@@ -117,7 +116,12 @@ final class RootIndex {
                 if (entry != null) {
                     ByteBuffer buffer = entry.buffer();
                     int offset = entry.offset() + HEADER_BYTES + buffer.getShort(entry.offset() + KEY_LENGTH_FIELD);
-                    addressCount = GroupRoot.decodeAddresses(buffer, offset, buffer.getShort(entry.offset() + ROOT_LENGTH_FIELD), addresses, addressCount);
+                    addressCount = GroupRoot.decodeAddresses(
+                            buffer,
+                            offset,
+                            buffer.getShort(entry.offset() + ROOT_LENGTH_FIELD),
+                            addresses,
+                            addressCount);
                 }
             }
         }

@@ -23,8 +23,8 @@ abstract class RowCursor implements AutoCloseable {
     int keyBytes;
     int valueOffset;
     int valueBytes;
-/** The value is an encoded pointer, which only a page can have. */
-boolean isPointer;
+    /** The value is an encoded pointer, which only a page can have. */
+    boolean isPointer;
 
     /** The number of deleted keys that the cursor has passed. */
     int skippedCount;
@@ -46,9 +46,11 @@ boolean isPointer;
         return valueBytes == TOMBSTONE;
     }
 
-    final PageRef getPointer() { return PageRef.decodePointer(buffer, valueOffset); }
+    final PageRef getPointer() {
+        return PageRef.decodePointer(buffer, valueOffset);
+    }
 
-final int compareKey(byte[] key) {
+    final int compareKey(byte[] key) {
         return Keys.compareKeys(buffer, keyOffset, keyBytes, key);
     }
 

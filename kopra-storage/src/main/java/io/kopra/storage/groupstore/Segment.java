@@ -13,7 +13,6 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** A file of the records of pages or values. One checkpoint writes it, and it never changes afterwards. */
 final class Segment {
@@ -42,8 +41,6 @@ final class Segment {
 
     /** Negative until it has been read. */
     private int summaryContentBytes = -1;
-
-    
 
     private boolean needsErasure;
 

@@ -135,7 +135,9 @@ final class SegmentSet implements Closeable {
         segmentsByNumber.values().forEach(segment -> segment.setNeedsErasure(value));
     }
 
-    int getLastNumber() { return lastNumber; }
+    int getLastNumber() {
+        return lastNumber;
+    }
 
     boolean hasUnerasedFile() {
         return !orphanNumbers.isEmpty() || segmentsByNumber.values().stream().anyMatch(Segment::needsErasure);

@@ -1,6 +1,5 @@
 package io.kopra.storage.groupstore;
 
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -8,6 +7,7 @@ import io.kopra.storage.DataDamageException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +19,13 @@ final class SegmentSummary {
     private static final int SEGMENT_BYTES_PER_SUMMARY_BYTE = 16;
 
     private static final int DELTA_TAG = 0;
-private static final int TREE_PAGE_TAG = 1;
-private static final int VALUE_TAG = 2;
-/** The value of a collected key that belongs to a value. That of a page's key is empty. */
-private static final ByteString VALUE_MARKER = ByteString.copyFrom(new byte[1]);
+    private static final int TREE_PAGE_TAG = 1;
+    private static final int VALUE_TAG = 2;
+    /** The value of a collected key that belongs to a value. That of a page's key is empty. */
+    private static final ByteString VALUE_MARKER = ByteString.copyFrom(new byte[1]);
 
-private byte[] lastGroupKey = Keys.EMPTY;
-private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    private byte[] lastGroupKey = Keys.EMPTY;
+    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     private final CodedOutputStream output = CodedOutputStream.newInstance(bytes);
 
     /** Returns the size at which a summary ends its segment. Its keys are not compressed, so it can far outgrow the pages. */
@@ -38,15 +38,20 @@ private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     }
 
     void addPage(GroupKey group, byte @Nullable [] firstKey) throws IOException {
-        addEntry(group, firstKey == null ? DELTA_TAG : TREE_PAGE_TAG, firstKey); }
+        addEntry(group, firstKey == null ? DELTA_TAG : TREE_PAGE_TAG, firstKey);
+    }
 
-void addValue(GroupKey group, byte[] key) throws IOException { addEntry(group, VALUE_TAG, key); }
+    void addValue(GroupKey group, byte[] key) throws IOException {
+        addEntry(group, VALUE_TAG, key);
+    }
 
-private void addEntry(GroupKey group, int tag, byte @Nullable [] key) throws IOException {
-output.writeByteArrayNoTag(Arrays.equals(group.bytes(), lastGroupKey) ? Keys.EMPTY : group.bytes());
-lastGroupKey = group.bytes();
-output.writeUInt32NoTag(tag);
-if (key != null) { output.writeByteArrayNoTag(key); }
+    private void addEntry(GroupKey group, int tag, byte @Nullable [] key) throws IOException {
+        output.writeByteArrayNoTag(Arrays.equals(group.bytes(), lastGroupKey) ? Keys.EMPTY : group.bytes());
+        lastGroupKey = group.bytes();
+        output.writeUInt32NoTag(tag);
+        if (key != null) {
+            output.writeByteArrayNoTag(key);
+        }
     }
 
     byte[] encodeSummary() throws IOException {
@@ -62,14 +67,16 @@ if (key != null) { output.writeByteArrayNoTag(key); }
     }
 
     /** Returns whether a group may have a value in a victim. */
-static boolean hasValueKeys(MemtableRows groupKeys) {
-RowCursor keys = groupKeys.openCursor(false);
-keys.seekKey(Keys.EMPTY);
-while (keys.isValid && keys.valueBytes == 0) { keys.advanceRow(); }
-return keys.isValid;
-}
+    static boolean hasValueKeys(MemtableRows groupKeys) {
+        RowCursor keys = groupKeys.openCursor(false);
+        keys.seekKey(Keys.EMPTY);
+        while (keys.isValid && keys.valueBytes == 0) {
+            keys.advanceRow();
+        }
+        return keys.isValid;
+    }
 
-/**
+    /**
      * Adds the groups of a segment's summary to {@code victimKeys}, with their first keys as rows until it has {@code
      * maxBytes}. Release 0.2.0 wrote summaries of any size, so the summary stays outside the heap.
      */
@@ -90,21 +97,31 @@ return keys.isValid;
         CodedInputStream input = CodedInputStream.newInstance(summary);
         try {
             GroupKey group = new GroupKey(Keys.EMPTY);
-while (!input.isAtEnd()) {
-byte[] groupKey = input.readByteArray();
-if (groupKey.length > 0) { group = new GroupKey(groupKey); victimKeys.addGroup(group); }
-int tag = input.readUInt32();
-if (tag != DELTA_TAG) { collectKey(group, input.readByteArray(), tag == VALUE_TAG, victimKeys, maxBytes); }
-victimKeys.publishWrites(); }
+            while (!input.isAtEnd()) {
+                byte[] groupKey = input.readByteArray();
+                if (groupKey.length > 0) {
+                    group = new GroupKey(groupKey);
+                    victimKeys.addGroup(group);
+                }
+                int tag = input.readUInt32();
+                if (tag != DELTA_TAG) {
+                    collectKey(group, input.readByteArray(), tag == VALUE_TAG, victimKeys, maxBytes);
+                }
+                victimKeys.publishWrites();
+            }
         } catch (IOException e) {
             throw new DataDamageException("The store is damaged: a segment summary is malformed", e);
         }
     }
 
-private static void collectKey(GroupKey group, byte[] key, boolean isValue, Memtable victimKeys, int maxBytes) {
-MemtableRows groupKeys = victimKeys.findRows(group, victimKeys.getPublishedBytes());
-if (groupKeys != null && victimKeys.getPublishedBytes() >= maxBytes) {
-if (!hasOmittedKeys(groupKeys)) { victimKeys.writeRow(group, Keys.EMPTY, null); }
-} else if (isValue || groupKeys == null || groupKeys.findValue(key) == 0) { victimKeys.writeRow(group, key, isValue ? VALUE_MARKER : ByteString.EMPTY); }
-}
+    private static void collectKey(GroupKey group, byte[] key, boolean isValue, Memtable victimKeys, int maxBytes) {
+        MemtableRows groupKeys = victimKeys.findRows(group, victimKeys.getPublishedBytes());
+        if (groupKeys != null && victimKeys.getPublishedBytes() >= maxBytes) {
+            if (!hasOmittedKeys(groupKeys)) {
+                victimKeys.writeRow(group, Keys.EMPTY, null);
+            }
+        } else if (isValue || groupKeys == null || groupKeys.findValue(key) == 0) {
+            victimKeys.writeRow(group, key, isValue ? VALUE_MARKER : ByteString.EMPTY);
+        }
+    }
 }

@@ -13,17 +13,22 @@ import java.nio.ByteBuffer;
  * @param pointerPageBytes an estimate of the pages that a move of all of the segment's values would rewrite
  */
 record SegmentUsage(int pageBytes, int summaryBytes, int liveBytes, long creationMillis, int pointerPageBytes) {
-/** Data formats 2 to 6 lack the last field. */
-private static final int LEGACY_BYTES = 3 * Integer.BYTES + Long.BYTES;
+    /** Data formats 2 to 6 lack the last field. */
+    private static final int LEGACY_BYTES = 3 * Integer.BYTES + Long.BYTES;
 
-private static final int BYTES = LEGACY_BYTES + Integer.BYTES;
+    private static final int BYTES = LEGACY_BYTES + Integer.BYTES;
 
     static SegmentUsage decodeUsage(ByteString value) {
         if (value.size() != BYTES && value.size() != LEGACY_BYTES) {
             throw new DataDamageException("The store is damaged: a segment's usage has sizeBytes=" + value.size());
         }
         ByteBuffer buffer = value.asReadOnlyByteBuffer();
-        return new SegmentUsage(buffer.getInt(), buffer.getInt(), buffer.getInt(), buffer.getLong(), buffer.hasRemaining() ? buffer.getInt() : 0);
+        return new SegmentUsage(
+                buffer.getInt(),
+                buffer.getInt(),
+                buffer.getInt(),
+                buffer.getLong(),
+                buffer.hasRemaining() ? buffer.getInt() : 0);
     }
 
     byte[] encodeUsage() {
@@ -31,7 +36,8 @@ private static final int BYTES = LEGACY_BYTES + Integer.BYTES;
                 .putInt(pageBytes)
                 .putInt(summaryBytes)
                 .putInt(liveBytes)
-                .putLong(creationMillis).putInt(pointerPageBytes)
+                .putLong(creationMillis)
+                .putInt(pointerPageBytes)
                 .array();
     }
 
@@ -40,12 +46,16 @@ private static final int BYTES = LEGACY_BYTES + Integer.BYTES;
     }
 
     /** Returns what cleaning the segment would write. */
-long estimateMovedBytes() { return liveBytes + (long) pointerPageBytes * liveBytes / pageBytes; }
+    long estimateMovedBytes() {
+        return liveBytes + (long) pointerPageBytes * liveBytes / pageBytes;
+    }
 
-/** Cleaning also reads the page of each dead value, which counts as a quarter of writing it. */
-double computeCostPerFreedByte() { return (estimateMovedBytes() + pointerPageBytes / 4.0) / getGarbageBytes(); }
+    /** Cleaning also reads the page of each dead value, which counts as a quarter of writing it. */
+    double computeCostPerFreedByte() {
+        return (estimateMovedBytes() + pointerPageBytes / 4.0) / getGarbageBytes();
+    }
 
-long getFileBytes() {
+    long getFileBytes() {
         return (long) pageBytes + summaryBytes;
     }
 

@@ -24,7 +24,7 @@ final class SegmentWriter {
     private SegmentSummary summary = new SegmentSummary();
     private int writtenBytes;
     private int syncedBytes;
-private long pointerPageBytes;
+    private long pointerPageBytes;
 
     /** {@code buffer} consists of aligned blocks. */
     SegmentWriter(SegmentSet segments, ByteBuffer buffer, int segmentBytes, int checkpointNumber, long creationMillis) {
@@ -38,16 +38,21 @@ private long pointerPageBytes;
     /** Returns the address of the record. {@code firstKey} is null for a delta. */
     synchronized long appendPage(ByteBuffer record, GroupKey group, byte @Nullable [] firstKey) throws IOException {
         summary.addPage(group, firstKey);
-return appendListedRecord(record); }
+        return appendListedRecord(record);
+    }
 
-/** Returns the address of the record. See {@link SegmentUsage} for {@code addedPointerPageBytes}. */
-synchronized long appendValue(ByteBuffer record, GroupKey group, byte[] key, int addedPointerPageBytes) throws IOException {
-summary.addValue(group, key);
-pointerPageBytes += addedPointerPageBytes;
-return appendListedRecord(record); }
+    /** Returns the address of the record. See {@link SegmentUsage} for {@code addedPointerPageBytes}. */
+    synchronized long appendValue(ByteBuffer record, GroupKey group, byte[] key, int addedPointerPageBytes)
+            throws IOException {
+        summary.addValue(group, key);
+        pointerPageBytes += addedPointerPageBytes;
+        return appendListedRecord(record);
+    }
 
-private long appendListedRecord(ByteBuffer record) throws IOException {
-if (segment == null) { segment = segments.createSegment(checkpointNumber); }
+    private long appendListedRecord(ByteBuffer record) throws IOException {
+        if (segment == null) {
+            segment = segments.createSegment(checkpointNumber);
+        }
         long address = appendRecord(segment, record);
         if (writtenBytes + buffer.position() >= segmentBytes
                 || summary.getSizeBytes() >= SegmentSummary.computeMaxBytes(segmentBytes)) {
@@ -70,7 +75,8 @@ if (segment == null) { segment = segments.createSegment(checkpointNumber); }
         int pageBytes = writtenBytes + buffer.position();
         byte[] content = summary.encodeSummary();
         ByteBuffer record = new RecordCodec().encodeRecord(content, content.length);
-        finished.usage = new SegmentUsage(pageBytes, record.limit(), pageBytes, creationMillis, Ints.saturatedCast(pointerPageBytes));
+        finished.usage = new SegmentUsage(
+                pageBytes, record.limit(), pageBytes, creationMillis, Ints.saturatedCast(pointerPageBytes));
         appendRecord(finished, record);
         buffer.put(new byte[-buffer.position() & (WalFile.BLOCK_BYTES - 1)]);
         writeBuffer(finished);
@@ -81,7 +87,7 @@ if (segment == null) { segment = segments.createSegment(checkpointNumber); }
         summary = new SegmentSummary();
         writtenBytes = 0;
         syncedBytes = 0;
-pointerPageBytes = 0;
+        pointerPageBytes = 0;
     }
 
     private long appendRecord(Segment target, ByteBuffer record) throws IOException {

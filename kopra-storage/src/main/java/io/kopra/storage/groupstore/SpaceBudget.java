@@ -41,10 +41,12 @@ final class SpaceBudget {
     }
 
     /** Returns whether the checkpoint of {@code memtable} leaves the space that cleaning needs afterwards. */
-    boolean hasSpaceFor(Memtable memtable) { return hasSpaceFor(memtable, 0); }
+    boolean hasSpaceFor(Memtable memtable) {
+        return hasSpaceFor(memtable, 0);
+    }
 
-/** Also counts a step of the sweep, which may end with the fold of a group. */
-boolean hasSpaceFor(Memtable memtable, long sweepBytes) {
+    /** Also counts a step of the sweep, which may end with the fold of a group. */
+    boolean hasSpaceFor(Memtable memtable, long sweepBytes) {
         return estimateRewrittenBytes(memtable.getRowWriteCount()) + memtable.getPublishedBytes() + 2 * sweepBytes
                 <= freeBytes.getAsLong() - getCleaningBytes();
     }
@@ -61,9 +63,11 @@ boolean hasSpaceFor(Memtable memtable, long sweepBytes) {
     }
 
     /** Returns the budget of a checkpoint's {@link Victims}. */
-long computePointerPageBytes() { return Math.min(computeStepBytes(), 2L * settings.memtableBytes()); }
+    long computePointerPageBytes() {
+        return Math.min(computeStepBytes(), 2L * settings.memtableBytes());
+    }
 
-/** Returns what a checkpoint can write and still leave the space that cleaning needs, once {@code victims} are deleted. */
+    /** Returns what a checkpoint can write and still leave the space that cleaning needs, once {@code victims} are deleted. */
     long computeMaxBytes(List<Segment> victims) {
         long victimBytes = victims.stream()
                 .mapToLong(victim -> victim.usage.getFileBytes())
@@ -76,18 +80,17 @@ long computePointerPageBytes() { return Math.min(computeStepBytes(), 2L * settin
         return freeBytes.getAsLong() - settings.segmentBytes() / 8;
     }
 
-    /** Returns the emptiest segments whose live pages fit in the free space, and in one new segment. */
+    /** Returns the cheapest segments whose live pages fit in the free space, and in one new segment. */
     List<Segment> selectVictims() {
         List<Segment> candidates = segments.getLiveSegments().stream()
                 .filter(segment ->
                         segment.usage.getGarbageBytes() > segment.usage.pageBytes() / MAX_PAGE_BYTES_PER_GARBAGE_BYTE)
-                .sorted(Comparator.comparingDouble(
-                        segment -> segment.usage.computeCostPerFreedByte()))
+                .sorted(Comparator.comparingDouble(segment -> segment.usage.computeCostPerFreedByte()))
                 .toList();
         long remainingBytes = Math.min(computeWritableBytes() / 8 * 7, getCleaningBytes());
         List<Segment> victims = new ArrayList<>();
         for (Segment candidate : candidates) {
-            
+
             if (candidate.usage.estimateMovedBytes() <= remainingBytes) {
                 remainingBytes -= candidate.usage.estimateMovedBytes();
                 victims.add(candidate);

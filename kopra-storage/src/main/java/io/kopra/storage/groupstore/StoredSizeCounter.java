@@ -7,7 +7,6 @@ import io.kopra.storage.wal.WalFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the disk space that rows would take in a store, by building their trees into files that keep nothing. */
@@ -29,8 +28,7 @@ public final class StoredSizeCounter {
         segmentWriter = new SegmentWriter(
                 segments, BlockBuffer.allocateBlocks(WalFile.BLOCK_BYTES), SETTINGS.segmentBytes(), 1, 0);
         pageWriter = new PageWriter(
-                reader,
-                CheckpointOutput.createOutput(_ -> segmentWriter, new Victims(List.of(), 0), false), SETTINGS);
+                reader, CheckpointOutput.createOutput(_ -> segmentWriter, new Victims(List.of(), 0), false), SETTINGS);
         builder = new TreeBuilder(reader, pageWriter, SETTINGS.pageBytes());
     }
 

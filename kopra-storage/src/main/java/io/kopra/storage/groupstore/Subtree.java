@@ -1,8 +1,9 @@
 package io.kopra.storage.groupstore;
 
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A page on the way of a cursor's keys through a tree.
  *
@@ -28,6 +29,10 @@ record Subtree(PageRef ref, int index, byte[] startKey, byte @Nullable [] end) {
     }
 
     static Subtree createChild(Page parent, int index, byte[] startKey, byte @Nullable [] parentEnd) {
-        return new Subtree(parent.getChild(index), index, startKey, index + 1 == parent.getEntryCount() ? parentEnd : parent.copyKey(index + 1));
+        return new Subtree(
+                parent.getChild(index),
+                index,
+                startKey,
+                index + 1 == parent.getEntryCount() ? parentEnd : parent.copyKey(index + 1));
     }
 }

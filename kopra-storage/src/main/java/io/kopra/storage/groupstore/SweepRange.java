@@ -2,6 +2,7 @@ package io.kopra.storage.groupstore;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+
 /** The part of one group that a step of the {@link ErasureSweep} rewrites. It ends at the key at which its budget is used up. */
 final class SweepRange {
     final byte[] startKey;
@@ -27,7 +28,9 @@ final class SweepRange {
 
     /** Like {@link #includesKey}, for the page with the keys from {@code firstKey} up to {@code end}. */
     boolean includesSubtree(byte[] firstKey, byte @Nullable [] end) {
-        return Arrays.compareUnsigned(firstKey, startKey) > 0 ? includesKey(firstKey) : end == null || Arrays.compareUnsigned(startKey, end) < 0;
+        return Arrays.compareUnsigned(firstKey, startKey) > 0
+                ? includesKey(firstKey)
+                : end == null || Arrays.compareUnsigned(startKey, end) < 0;
     }
 
     void countRecord(PageRef ref) {

@@ -16,25 +16,32 @@ final class TreeBuilder {
     final PageReader reader;
     final PageWriter writer;
     private final int pageBytes;
-/** Only holds a row. */
-private final RowCursor copiedRow = new MergeCursor(List.of(), false);
+    /** Only holds a row. */
+    private final RowCursor copiedRow = new MergeCursor(List.of(), false);
 
     /** By level, the entries that are in no page yet. Those of a lower level follow those of a higher one. */
     private final List<PageBuilder> levels = new ArrayList<>();
 
     private boolean writesSmallLeaves;
 
-TreeBuilder(PageReader reader, PageWriter writer, int pageBytes) {
+    TreeBuilder(PageReader reader, PageWriter writer, int pageBytes) {
         this.reader = reader;
         this.writer = writer;
-        this.pageBytes = pageBytes; }
+        this.pageBytes = pageBytes;
+    }
 
-/** A scattered change rewrites a whole leaf, so leaves that get such changes are half as large as those that are only appended to. */
-void setWritesSmallLeaves(boolean value) { writesSmallLeaves = value; }
+    /** A scattered change rewrites a whole leaf, so leaves that get such changes are half as large as those that are only appended to. */
+    void setWritesSmallLeaves(boolean value) {
+        writesSmallLeaves = value;
+    }
 
-private int getTargetBytes(int level) { return level == 0 && writesSmallLeaves ? pageBytes * Tune.LP / 8 : pageBytes; }
+    private int getTargetBytes(int level) {
+        return level == 0 && writesSmallLeaves ? pageBytes / 2 : pageBytes;
+    }
 
-private int getMaxBytes(int level) { return getTargetBytes(level) * 3 / 2; }
+    private int getMaxBytes(int level) {
+        return getTargetBytes(level) * 3 / 2;
+    }
 
     void addRow(RowCursor row) throws IOException {
         writer.values.addRow(row, getLevel(0));
@@ -43,55 +50,64 @@ private int getMaxBytes(int level) { return getTargetBytes(level) * 3 / 2; }
 
     void addRow(ByteString key, ByteString value) throws IOException {
         copiedRow.buffer = key.concat(value).asReadOnlyByteBuffer().slice();
-copiedRow.keyOffset = 0; copiedRow.keyBytes = key.size(); copiedRow.valueOffset = key.size(); copiedRow.valueBytes = value.size(); copiedRow.isPointer = false;
-addRow(copiedRow);
+        copiedRow.keyOffset = 0;
+        copiedRow.keyBytes = key.size();
+        copiedRow.valueOffset = key.size();
+        copiedRow.valueBytes = value.size();
+        copiedRow.isPointer = false;
+        addRow(copiedRow);
     }
 
     /** Also separates the large values of a legacy leaf. */
-void addRows(Page leaf, int startIndex, int endIndex) throws IOException {
+    void addRows(Page leaf, int startIndex, int endIndex) throws IOException {
         int runStart = startIndex;
-for (int index = startIndex; index < endIndex; index++) {
-if (writer.values.separatesValue(0, leaf.getInlineBytes(index))) {
-getLevel(0).addEntries(leaf, runStart, index);
-leaf.loadRow(index, copiedRow);
-addRow(copiedRow);
-runStart = index + 1;
-}
-}
-getLevel(0).addEntries(leaf, runStart, endIndex); splitLevel(0); }
+        for (int index = startIndex; index < endIndex; index++) {
+            if (writer.values.separatesValue(0, leaf.getInlineBytes(index))) {
+                getLevel(0).addEntries(leaf, runStart, index);
+                leaf.loadRow(index, copiedRow);
+                addRow(copiedRow);
+                runStart = index + 1;
+            }
+        }
+        getLevel(0).addEntries(leaf, runStart, endIndex);
+        splitLevel(0);
+    }
 
-/** Adds a copy of a leaf, whose keys are below {@code end}, without the rows that {@code newerRows} hide. */
-void moveLeaf(PageRef ref, byte @Nullable [] end, RowCursor newerRows) throws IOException {
-flushLevel(0);
-PageBuilder pending = getLevel(0);
-writer.startLeaf(ref);
-writer.isMoving = true;
-try (Page leaf = reader.readPage(ref, Access.UNCACHED)) {
-int runStart = 0;
-for (newerRows.seekKey(leaf.copyKey(0)); newerRows.isBelow(end); newerRows.advanceRow()) {
-int hiddenIndex = leaf.searchKey(newerRows.copyKey());
-if (hiddenIndex >= 0) { pending.addEntries(leaf, runStart, hiddenIndex); runStart = hiddenIndex + 1; }
-}
-writer.freePage(ref, leaf);
-boolean isUnchanged = runStart == 0;
-if (isUnchanged && !ref.hasFlag(PageRef.HAS_POINTERS)) {
-PageRef copy = writer.copyLeaf(ref, leaf.copyKey(0));
-writer.moveCacheEntry(ref, copy.address());
-writer.isMoving = false;
-addChild(leaf.copyKey(0), copy);
-return;
-}
-pending.addEntries(leaf, runStart, leaf.getEntryCount());
-if (pending.getEntryCount() == 0) {
-// A group with deltas must have a tree. They hide this row too.
-pending.addRow(ByteString.copyFrom(leaf.copyKey(0)), ByteString.EMPTY);
-}
-byte[] firstKey = pending.copyFirstKey();
-PageRef copy = pending.writePage(pending.getEntryCount(), writer);
-writer.isMoving = false;
-addChild(firstKey, isUnchanged ? copy.inheritOrigin(ref) : copy);
-}
-}
+    /** Adds a copy of a leaf, whose keys are below {@code end}, without the rows that {@code newerRows} hide. */
+    void moveLeaf(PageRef ref, byte @Nullable [] end, RowCursor newerRows) throws IOException {
+        flushLevel(0);
+        PageBuilder pending = getLevel(0);
+        writer.startLeaf(ref);
+        writer.setMovingLeaf(true);
+        try (Page leaf = reader.readPage(ref, Access.UNCACHED)) {
+            int runStart = 0;
+            for (newerRows.seekKey(leaf.copyKey(0)); newerRows.isBelow(end); newerRows.advanceRow()) {
+                int hiddenIndex = leaf.searchKey(newerRows.copyKey());
+                if (hiddenIndex >= 0) {
+                    pending.addEntries(leaf, runStart, hiddenIndex);
+                    runStart = hiddenIndex + 1;
+                }
+            }
+            writer.freePage(ref, leaf);
+            boolean isUnchanged = runStart == 0;
+            if (isUnchanged && !ref.hasFlag(PageRef.HAS_POINTERS)) {
+                PageRef copy = writer.copyLeaf(ref, leaf.copyKey(0));
+                writer.moveCacheEntry(ref, copy.address());
+                writer.setMovingLeaf(false);
+                addChild(leaf.copyKey(0), copy);
+                return;
+            }
+            pending.addEntries(leaf, runStart, leaf.getEntryCount());
+            if (pending.getEntryCount() == 0) {
+                // A group with deltas must have a tree. They hide this row too.
+                pending.addRow(ByteString.copyFrom(leaf.copyKey(0)), ByteString.EMPTY);
+            }
+            byte[] firstKey = pending.copyFirstKey();
+            PageRef copy = pending.writePage(pending.getEntryCount(), writer);
+            writer.setMovingLeaf(false);
+            addChild(firstKey, isUnchanged ? copy.inheritOrigin(ref) : copy);
+        }
+    }
 
     /**
      * Returns whether the pending entries up to {@code level} can become pages with enough children. Otherwise, the caller
@@ -118,8 +134,13 @@ addChild(firstKey, isUnchanged ? copy.inheritOrigin(ref) : copy);
         PageBuilder pending = getLevel(level);
         if (wouldMergePage(subtree)) {
             try (Page page = reader.readPage(subtree, Access.UNCACHED)) {
-                if (level == 0) { addRows(page, 0, page.getEntryCount()); } else { pending.addEntries(page, 0, page.getEntryCount()); }
-writer.freePage(subtree, page); }
+                if (level == 0) {
+                    addRows(page, 0, page.getEntryCount());
+                } else {
+                    pending.addEntries(page, 0, page.getEntryCount());
+                }
+                writer.freePage(subtree, page);
+            }
         } else {
             flushLevel(level);
             addChild(firstKey, subtree);
@@ -177,9 +198,11 @@ writer.freePage(subtree, page); }
     private void splitLevel(int level) throws IOException {
         PageBuilder pending = getLevel(level);
         int minCount = level == 0 ? 1 : MIN_CHILD_COUNT;
-        while (pending.getEntryCount() >= 2 * minCount && pending.measurePage(pending.getEntryCount()) > getMaxBytes(level)) {
+        while (pending.getEntryCount() >= 2 * minCount
+                && pending.measurePage(pending.getEntryCount()) > getMaxBytes(level)) {
             int count = minCount;
-            while (count + minCount < pending.getEntryCount() && pending.measurePage(count + 1) <= getTargetBytes(level)) {
+            while (count + minCount < pending.getEntryCount()
+                    && pending.measurePage(count + 1) <= getTargetBytes(level)) {
                 count++;
             }
             addChild(pending.copyFirstKey(), pending.writePage(count, writer));

@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
 /** Iterates over a B-tree, or over a delta, which is like a tree of one leaf. It pins the pages of its current path. */
 final class TreeCursor extends RowCursor {
     /** A scan does not know its limit. This covers a typical page of a list, wherever in its leaf that starts. */
-private static final int FIRST_REQUEST_ROW_COUNT = 50;
+    private static final int FIRST_REQUEST_ROW_COUNT = 50;
 
     private static final int MAX_BYTES_PER_ROW = Limits.MAX_PAGE_BYTES / Limits.DEFAULT_PAGE_ROWS;
-private static final int READ_AHEAD_GROWTH_FACTOR = 4;
+    private static final int READ_AHEAD_GROWTH_FACTOR = 4;
 
     private final PageReader reader;
     private final Access access;

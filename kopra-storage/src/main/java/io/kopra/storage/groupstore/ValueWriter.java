@@ -1,11 +1,12 @@
 package io.kopra.storage.groupstore;
 
 import com.google.common.collect.Lists;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
-import java.util.List;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Writes and moves the values that lie outside their pages, for one thread of a checkpoint. Exactly one page points to a live value.
  * So freeing a page frees its values, and writing a page retains them again.
@@ -44,7 +45,8 @@ final class ValueWriter {
 
     /** A shard log is never folded, and is deleted in ranges, which should need no read of a leaf. */
     boolean separatesValue(int keyBytes, int valueBytes) {
-        return settings.separatesValue(keyBytes, valueBytes) && !pages.getGroup().isShardLog();
+        return settings.separatesValue(keyBytes, valueBytes)
+                && !pages.getGroup().isShardLog();
     }
 
     /** Adds {@code row} to {@code page}, and writes its value elsewhere if that is large. */
@@ -99,7 +101,8 @@ final class ValueWriter {
     }
 
     private long appendValue(ByteBuffer record, byte[] key) throws IOException {
-        long address = output.getWriter(pages.getSweep() == null ? (Tune.RANGES ? CheckpointOutput.Kind.valueOf("V" + (1 + (pages.getGroup().bytes()[1] & 127) / 16)) : CheckpointOutput.Kind.VALUES) : CheckpointOutput.Kind.SWEPT_VALUES)
+        long address = output.getWriter(
+                        pages.getSweep() == null ? CheckpointOutput.Kind.VALUES : CheckpointOutput.Kind.SWEPT_VALUES)
                 .appendValue(record, pages.getGroup(), key, pointerPageBytes + key.length + PageRef.POINTER_BYTES);
         pointerPageBytes = 0;
         return address;

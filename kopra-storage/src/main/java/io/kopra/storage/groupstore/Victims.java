@@ -1,10 +1,11 @@
 package io.kopra.storage.groupstore;
 
 import com.google.common.collect.Iterables;
-import java.util.stream.Collectors;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+
 /**
  * The segments that one checkpoint cleans. A small value moves only with the page that points to it, so the values of one
  * segment can cost many times its size. Past a budget for those pages, the rest waits for a later checkpoint.

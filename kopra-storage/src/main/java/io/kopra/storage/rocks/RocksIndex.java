@@ -162,7 +162,8 @@ public final class RocksIndex implements IndexStore {
                 .setExclusiveManualCompaction(false)
                 .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
             errorProbe.checkWritable();
-            for (IndexTable table : List.of(IndexTable.ENTRIES, IndexTable.METADATA, IndexTable.SEGMENTS)) { database.compactRange(getTable(table).getColumnFamily(), null, null, compaction);
+            for (IndexTable table : List.of(IndexTable.ENTRIES, IndexTable.METADATA, IndexTable.SEGMENTS)) {
+                database.compactRange(getTable(table).getColumnFamily(), null, null, compaction);
             }
         } catch (RocksDBException e) {
             throw RocksFailures.translateFailure(e);

@@ -62,8 +62,11 @@ class DecoderFuzzTest {
     @Test
     void decodesOrRejectsIndexValues() {
         fuzzDecoder(new byte[2 * PageRef.LEGACY_BYTES], DataDamageException.class, GroupRoot::decodeRoot);
-PageRef delta = new PageRef(1, 2, 3, PageRef.DELTA_LEVEL, 0, 0, 1, new byte[5]);
-fuzzDecoder(new GroupRoot(List.of(delta, delta), new PageRef(1, 2, 3, 0, 1).moveToAddress(2)).encodeRoot(), DataDamageException.class, GroupRoot::decodeRoot);
+        PageRef delta = new PageRef(1, 2, 3, PageRef.DELTA_LEVEL, 0, 0, 1, new byte[5]);
+        fuzzDecoder(
+                new GroupRoot(List.of(delta, delta), new PageRef(1, 2, 3, 0, 1).moveToAddress(2)).encodeRoot(),
+                DataDamageException.class,
+                GroupRoot::decodeRoot);
         fuzzDecoder(
                 new SegmentUsage(1, 2, 3, 4, 5).encodeUsage(),
                 DataDamageException.class,

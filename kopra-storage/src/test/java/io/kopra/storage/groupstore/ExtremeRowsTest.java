@@ -1,35 +1,37 @@
 package io.kopra.storage.groupstore;
 
-import io.kopra.api.Limits;
-import java.time.Duration;
-import java.nio.ByteBuffer;
-import io.kopra.core.environment.Table;
-import io.kopra.core.environment.StoreWrite;
-import java.util.Arrays;
-import io.kopra.core.replica.StoreKeys;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.kopra.core.environment.StoreSnapshot;
-import java.util.Set;
-import java.util.NavigableMap;
-import java.util.List;
-import io.kopra.storage.DataDamageException;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import org.junit.jupiter.params.ParameterizedTest;
+import io.kopra.api.Limits;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.StoreWrite;
+import io.kopra.core.environment.Table;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.storage.DataDamageException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.HashSet;
 import java.util.stream.Stream;
-import java.util.Optional;
-import com.google.common.primitives.Ints;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares a store of the production page size with a sorted map. Keys and values have the sizes around each limit and threshold. */
 class ExtremeRowsTest {
     private static final int SEED_COUNT = Integer.getInteger("seedCount", 6);
     private static final List<Integer> KEY_SIZES = List.of(4, 4, 4, 4, 4, 4, 60, 1_000, Limits.MAX_KEY_BYTES + 1);
-    private static final List<Integer> VALUE_SIZES = List.of(0, 16, 100, 100, 384, 784, 784, 1_008, 4_096, 12_288, 17_156);
+    private static final List<Integer> VALUE_SIZES =
+            List.of(0, 16, 100, 100, 384, 784, 784, 1_008, 4_096, 12_288, 17_156);
     private static final int GROUP_COUNT = 5;
     private static final int KEY_COUNT = 600;
     /** Each value that is long enough starts with this many random bytes, which no compression changes. */
@@ -70,7 +72,9 @@ class ExtremeRowsTest {
         fixture.store.close();
         fixture.openStore();
         compareRows();
-        fixture.applyWrites(IntStream.range(0, StoreModel.SHARD_COUNT).mapToObj(model::deleteShard).toList());
+        fixture.applyWrites(IntStream.range(0, StoreModel.SHARD_COUNT)
+                .mapToObj(model::deleteShard)
+                .toList());
         fixture.store.writeCheckpoint();
         assertThat(fixture.directory.listFiles()).isEmpty();
     }
@@ -99,7 +103,12 @@ class ExtremeRowsTest {
 
     private void openStore(int seed) throws IOException {
         random = new SplittableRandom(seed);
-        fixture = new StoreFixture(new GroupStoreSettings(16 << random.nextInt(10, 15), 64 << random.nextInt(10, 18), 8 << 10, 48 << 10, 32 << random.nextInt(10, 15)));
+        fixture = new StoreFixture(new GroupStoreSettings(
+                16 << random.nextInt(10, 15),
+                64 << random.nextInt(10, 18),
+                8 << 10,
+                48 << 10,
+                32 << random.nextInt(10, 15)));
     }
 
     private void runSteps(int stepCount) throws IOException {
@@ -110,7 +119,9 @@ class ExtremeRowsTest {
     }
 
     private void applyRandomWrites() throws IOException {
-        fixture.applyWrites(Stream.generate(this::createWrite).limit(1L << random.nextInt(8)).toList());
+        fixture.applyWrites(Stream.generate(this::createWrite)
+                .limit(1L << random.nextInt(8))
+                .toList());
     }
 
     private StoreWrite createWrite() {
@@ -127,7 +138,9 @@ class ExtremeRowsTest {
             rows.remove(key);
             return new StoreWrite.Delete(Table.ROWS, key);
         }
-        int valueBytes = random.nextInt(700) == 0 ? Limits.MAX_VALUE_BYTES : Math.max(0, VALUE_SIZES.get(random.nextInt(VALUE_SIZES.size())) + random.nextInt(-1, 2));
+        int valueBytes = random.nextInt(700) == 0
+                ? Limits.MAX_VALUE_BYTES
+                : Math.max(0, VALUE_SIZES.get(random.nextInt(VALUE_SIZES.size())) + random.nextInt(-1, 2));
         byte[] randomBytes = new byte[random.nextBoolean() ? valueBytes : MARKER_BYTES];
         random.nextBytes(randomBytes);
         ByteString value = ByteString.copyFrom(Arrays.copyOf(randomBytes, valueBytes));
@@ -139,11 +152,14 @@ class ExtremeRowsTest {
     private static ByteString createKey(int group, int number) {
         // Odd groups have only short keys, and so have full leaves.
         int keyBytes = KEY_SIZES.get(group % 2 == 1 ? 0 : number % KEY_SIZES.size());
-        return StoreKeys.createGroupKey(group % StoreModel.SHARD_COUNT, "group-" + group).concat(ByteString.copyFrom(Arrays.copyOf(Ints.toByteArray(number), keyBytes)));
+        return StoreKeys.createGroupKey(group % StoreModel.SHARD_COUNT, "group-" + group)
+                .concat(ByteString.copyFrom(Arrays.copyOf(Ints.toByteArray(number), keyBytes)));
     }
 
     private static Optional<Long> findMarker(ByteString value) {
-        return value.size() < MARKER_BYTES ? Optional.empty() : Optional.of(value.asReadOnlyByteBuffer().getLong(MARKER_OFFSET));
+        return value.size() < MARKER_BYTES
+                ? Optional.empty()
+                : Optional.of(value.asReadOnlyByteBuffer().getLong(MARKER_OFFSET));
     }
 
     private Set<Long> listOldMarkers() {
@@ -155,8 +171,10 @@ class ExtremeRowsTest {
     private List<Long> findStoredMarkers(Set<Long> markers) {
         return fixture.directory.listFiles().stream()
                 .map(name -> ByteBuffer.wrap(fixture.directory.getContent(name)))
-                .flatMap(file -> IntStream.rangeClosed(0, file.limit() - Long.BYTES).mapToObj(file::getLong))
-                .filter(markers::contains).toList();
+                .flatMap(file ->
+                        IntStream.rangeClosed(0, file.limit() - Long.BYTES).mapToObj(file::getLong))
+                .filter(markers::contains)
+                .toList();
     }
 
     private void compareRows() {

@@ -1,29 +1,30 @@
 package io.kopra.storage.groupstore;
 
-import io.kopra.storage.TestBatches;
-import java.util.function.Consumer;
-import com.google.common.hash.Hasher;
-import java.io.IOException;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.SplittableRandom;
-import io.kopra.core.environment.StoreSnapshot;
-import io.kopra.core.replica.StoreKeys;
-import com.google.common.hash.HashCode;
-import java.util.HashSet;
-import io.kopra.core.environment.Table;
-import java.time.Duration;
-import java.util.Set;
-import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
-import io.kopra.core.environment.StoreWrite;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import io.kopra.core.environment.GroupRows;
 import io.kopra.core.environment.ReadMode;
+import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.StoreWrite;
+import io.kopra.core.environment.Table;
+import io.kopra.core.replica.StoreKeys;
+import io.kopra.storage.TestBatches;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Each group has values of 1,000 bytes, which lie outside its leaves. */
 class SeparatedValuesTest {
@@ -49,7 +50,8 @@ class SeparatedValuesTest {
         }
         fixture.openStore();
 
-        assertThat(countReads(snapshot -> assertThat(readRow(snapshot, ReadMode.BLOCKING)).isEqualTo(createValue(0, 7, 0))))
+        assertThat(countReads(snapshot ->
+                        assertThat(readRow(snapshot, ReadMode.BLOCKING)).isEqualTo(createValue(0, 7, 0))))
                 .as("the newest delta, the root, the leaf and the value")
                 .isEqualTo(4);
     }
@@ -60,11 +62,21 @@ class SeparatedValuesTest {
         countReads(snapshot -> readRow(snapshot, ReadMode.BLOCKING));
         List<ByteString> values = new ArrayList<>();
 
-        long readCount = countReads(snapshot -> snapshot.scanRows(createGroupKey(1), ByteString.EMPTY, StoreKeys.GROUP_END, false, ReadMode.UNCACHED, (_, value) -> values.add(value)));
+        long readCount = countReads(snapshot -> snapshot.scanRows(
+                createGroupKey(1),
+                ByteString.EMPTY,
+                StoreKeys.GROUP_END,
+                false,
+                ReadMode.UNCACHED,
+                (_, value) -> values.add(value)));
 
-        assertThat(values).isEqualTo(IntStream.range(0, ROW_COUNT).mapToObj(row -> createValue(1, row, 0)).toList());
+        assertThat(values)
+                .isEqualTo(IntStream.range(0, ROW_COUNT)
+                        .mapToObj(row -> createValue(1, row, 0))
+                        .toList());
         assertThat(readCount).isLessThan(ROW_COUNT / 30);
-        assertThat(countReads(snapshot -> readRow(snapshot, ReadMode.CACHE_ONLY))).isZero();
+        assertThat(countReads(snapshot -> readRow(snapshot, ReadMode.CACHE_ONLY)))
+                .isZero();
     }
 
     @Test
@@ -80,7 +92,9 @@ class SeparatedValuesTest {
                 assertThat(fixture.measureFileBytes()).isLessThan(STORE_BYTES * 5 / 4);
             }
             oldNames.retainAll(fixture.directory.listFiles());
-            assertThat(oldNames.size() / fileCount).as("day=%d", day).isCloseTo(Math.max(0, 1 - day / 5.0), within(0.1));
+            assertThat(oldNames.size() / fileCount)
+                    .as("day=%d", day)
+                    .isCloseTo(Math.max(0, 1 - day / 5.0), within(0.1));
         }
 
         assertThat(oldNames).isEmpty();
@@ -115,7 +129,11 @@ class SeparatedValuesTest {
     }
 
     private void putRows(int group, IntStream rows, int version) throws IOException {
-        fixture.applyWrites(rows.<StoreWrite>mapToObj(row -> new StoreWrite.Put(Table.ROWS, createGroupKey(group).concat(TestBatches.createKey(row)), createValue(group, row, version))).toList());
+        fixture.applyWrites(rows.<StoreWrite>mapToObj(row -> new StoreWrite.Put(
+                        Table.ROWS,
+                        createGroupKey(group).concat(TestBatches.createKey(row)),
+                        createValue(group, row, version)))
+                .toList());
         fixture.store.writeCheckpoint();
     }
 
@@ -129,8 +147,10 @@ class SeparatedValuesTest {
 
     private HashCode hashFirstRows() {
         Hasher hasher = Hashing.murmur3_128().newHasher();
-        try (StoreSnapshot snapshot = fixture.store.acquireSnapshot(); GroupRows rows = snapshot.openGroup(createGroupKey(0).toByteArray(), ReadMode.UNCACHED)) {
-            rows.describeVersion(Keys.EMPTY, TestBatches.createKey(ROW_COUNT / 4).toByteArray(), hasher);
+        try (StoreSnapshot snapshot = fixture.store.acquireSnapshot();
+                GroupRows rows = snapshot.openGroup(createGroupKey(0).toByteArray(), ReadMode.UNCACHED)) {
+            rows.describeVersion(
+                    Keys.EMPTY, TestBatches.createKey(ROW_COUNT / 4).toByteArray(), hasher);
         }
         return hasher.hash();
     }

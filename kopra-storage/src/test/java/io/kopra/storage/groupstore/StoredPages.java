@@ -1,10 +1,10 @@
 package io.kopra.storage.groupstore;
 
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.kopra.storage.wal.BlockBuffer;
 import io.kopra.storage.wal.WalFile;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 
 /** Reads and writes the pages of a {@link StoreFixture} directly, in shapes that its store would not produce. */
@@ -30,7 +30,8 @@ final class StoredPages {
         batch = fixture.index.startBatch();
         writer = new PageWriter(
                 reader,
-                CheckpointOutput.createOutput(_ -> segmentWriter, new Victims(List.of(), 0), false), fixture.settings);
+                CheckpointOutput.createOutput(_ -> segmentWriter, new Victims(List.of(), 0), false),
+                fixture.settings);
         writer.startGroup(group, false, GroupRoot.EMPTY, null);
     }
 

@@ -1,6 +1,5 @@
 package io.kopra.storage.groupstore;
 
-import io.kopra.storage.TestBatches;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.replica.StoreKeys;
+import io.kopra.storage.TestBatches;
 import java.io.IOException;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
@@ -110,17 +110,17 @@ class TreeShapeTest {
     void keepsSegmentWithLivePageThatItsSummaryOmits() throws IOException {
         StoredPages pages = new StoredPages(fixture, GROUP_KEY);
         pages.writer.startGroup(new GroupKey(StoreKeys.encodeGroupKey(2, "other")), false, GroupRoot.EMPTY, null);
-PageRef unlistedLeaf = pages.writeLeaf(createKey(0), createValue(0));
-PageRef garbageLeaf = pages.writeLeaf(createKey(1), TestBatches.createValue(1, 2 << 20));
-PageBuilder parent = new PageBuilder(1);
-parent.addChild(createKey(0).toByteArray(), unlistedLeaf);
-parent.addChild(createKey(1).toByteArray(), garbageLeaf);
-pages.commitRoot(new GroupRoot(List.of(), parent.writePage(2, pages.writer)));
-rowIndexes.add(0);
-deleteRows(1, 2);
-fixture.store.writeCheckpoint();
+        PageRef unlistedLeaf = pages.writeLeaf(createKey(0), createValue(0));
+        PageRef garbageLeaf = pages.writeLeaf(createKey(1), TestBatches.createValue(1, 2 << 20));
+        PageBuilder parent = new PageBuilder(1);
+        parent.addChild(createKey(0).toByteArray(), unlistedLeaf);
+        parent.addChild(createKey(1).toByteArray(), garbageLeaf);
+        pages.commitRoot(new GroupRoot(List.of(), parent.writePage(2, pages.writer)));
+        rowIndexes.add(0);
+        deleteRows(1, 2);
+        fixture.store.writeCheckpoint();
 
-assertThatThrownBy(() -> fixture.runMaintenanceAfter(CleaningPolicy.MIN_AGE, false))
+        assertThatThrownBy(() -> fixture.runMaintenanceAfter(CleaningPolicy.MIN_AGE, false))
                 .hasMessageContaining("Wrong live size");
 
         fixture.openStore();

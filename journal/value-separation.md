@@ -1,0 +1,3 @@
+# Values outside the pages
+
+[docs/storage.md](../docs/storage.md#store-format) describes the design.

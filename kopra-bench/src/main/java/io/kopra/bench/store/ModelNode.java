@@ -17,8 +17,12 @@ public interface ModelNode {
     }
 
     /** {@code readMicros} is added to each read. A sync takes {@code syncMicros}, and does not reach the device. */
-    record DiskDelay(int readMicros, int syncMicros) {
+    record DiskDelay(int requestReadMicros, int checkpointReadMicros, int syncMicros) {
         public static final DiskDelay NONE = new DiskDelay(0, 0);
+
+        public DiskDelay(int readMicros, int syncMicros) {
+            this(readMicros, readMicros, syncMicros);
+        }
     }
 
     String getAddress();

@@ -196,6 +196,10 @@ public final class StoreBench {
         TrafficWindow withReadDelay = reportWindow(traffic.runWrites("Read delay", measurementTime));
         node.setDiskDelay(new DiskDelay(options.readDelayMicros, options.syncDelayMicros));
         TrafficWindow withBothDelays = reportWindow(traffic.runWrites("Read and sync delay", measurementTime));
+        // The few busy mailboxes of a model evaluate their commits serially, so their own reads limit the rates above.
+        node.setDiskDelay(new DiskDelay(0, options.readDelayMicros, options.syncDelayMicros));
+        TrafficWindow withCheckpointDelays =
+                reportWindow(traffic.runWrites("Checkpoint read and sync delay", windowTime));
         node.setDiskDelay(DiskDelay.NONE);
         workload.verifyGroups();
 
@@ -212,6 +216,7 @@ public final class StoreBench {
                 new CommitRates(
                         withBothDelays.getCommitsPerSecond(),
                         withReadDelay.getCommitsPerSecond(),
+                        withCheckpointDelays.getCommitsPerSecond(),
                         withoutDelay.getCommitsPerSecond()),
                 groupRead,
                 (double) fileBytes / Arrays.stream(rowBytesByGroup).sum(),

@@ -34,6 +34,9 @@ public record StoreBenchText(StoreBenchResult result) {
                 formatRow(
                         "  with read delay alone",
                         costs -> costs.commitsPerSecond().withReadDelay()),
+                formatRow(
+                        "  with both, but none for the reads of requests",
+                        costs -> costs.commitsPerSecond().withCheckpointReadAndSyncDelay()),
                 formatRow("  without delay", costs -> costs.commitsPerSecond().withoutDelay()),
                 formatRow(
                         "Seconds to read a 2 GB group, extrapolated",

@@ -28,7 +28,11 @@ public record StoreCosts(
     public record ColdRead(double stepCount, double readCount) {}
 
     /** The rates of writes alone, with no growing backlog. */
-    public record CommitRates(double withReadAndSyncDelay, double withReadDelay, double withoutDelay) {}
+    public record CommitRates(
+            double withReadAndSyncDelay,
+            double withReadDelay,
+            double withCheckpointReadAndSyncDelay,
+            double withoutDelay) {}
 
     /**
      * Checksums of the largest groups, one after another, with the read delay.

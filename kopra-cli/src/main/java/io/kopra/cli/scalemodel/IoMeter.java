@@ -36,7 +36,10 @@ final class IoMeter {
         (isCheckpoint ? checkpointReadCount : requestReadCount).add(readCount);
         return new PendingRead(
                 isCheckpoint ? 0 : lastFinishedStep.get() + 1,
-                TimeUnit.MICROSECONDS.toNanos(delay.get().readMicros()));
+                TimeUnit.MICROSECONDS.toNanos(
+                        isCheckpoint
+                                ? delay.get().checkpointReadMicros()
+                                : delay.get().requestReadMicros()));
     }
 
     /** Called by any thread once the device has answered. Blocks for the read delay. */

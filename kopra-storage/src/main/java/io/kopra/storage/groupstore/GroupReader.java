@@ -22,7 +22,11 @@ final class GroupReader implements GroupRows {
     /** Closing the reader exits {@code gate}. */
     GroupReader(GroupSnapshot snapshot, PageReader reader, GroupKey group, Access access, ReadGate gate) {
         this.snapshot = snapshot;
-        this.reader = access == Access.CACHE_ONLY ? reader : reader.copyReader();
+        this.reader = switch (access) {
+            case CACHE_ONLY -> reader;
+            case BLOCKING -> reader.copyReader();
+            case UNCACHED -> snapshot.takeScanReader();
+        };
         this.group = group;
         this.access = access;
         this.gate = gate;
@@ -87,5 +91,8 @@ final class GroupReader implements GroupRows {
     @Override
     public void close() {
         gate.exitGate();
+        if (access == Access.UNCACHED) {
+            snapshot.returnScanReader(reader);
+        }
     }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.kopra.core.environment.GroupRows;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.StoreSnapshot;
+import io.kopra.core.environment.StoreSnapshot.RowVisitor;
 import io.kopra.core.environment.Table;
 import io.kopra.core.model.InvariantViolationError;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ final class GroupSnapshot implements StoreSnapshot {
     private final Generation generation;
     private final int activeLimit;
     private volatile boolean isClosed;
+    /** A background scan opens its group again for each page of rows, and continues with what it has read ahead. */
+    private @Nullable PageReader idleScanReader;
 
     GroupSnapshot(Generations generations, RootIndex roots, PageReader reader) {
         this.generations = generations;
@@ -123,6 +126,17 @@ final class GroupSnapshot implements StoreSnapshot {
             throw new InvariantViolationError("Read from a closed snapshot");
         }
         return gate;
+    }
+
+    synchronized PageReader takeScanReader() {
+        PageReader idle = idleScanReader;
+        idleScanReader = null;
+        return idle == null ? reader.copyReader() : idle;
+    }
+
+    synchronized void returnScanReader(PageReader scanReader) {
+        scanReader.trimReadAhead();
+        idleScanReader = scanReader;
     }
 
     void addSkippedKeys(MergeCursor cursor) {

@@ -7,6 +7,9 @@ final class KeyFilter {
     /** One byte for each key gives 3% false positives. Each checkpoint writes the whole root, so larger deltas get less. */
     static final int MAX_BYTES = 127;
 
+    /** Makes false positives rare in the smallest deltas. */
+    private static final int SPARE_BYTES = 4;
+
     private static final int MAX_KEYS_PER_BYTE = 4;
     private static final int PROBE_COUNT = 3;
     private static final int PROBE_BITS = 21;
@@ -14,7 +17,9 @@ final class KeyFilter {
     private KeyFilter() {}
 
     static byte[] allocateFilter(int keyCount) {
-        return keyCount > MAX_KEYS_PER_BYTE * MAX_BYTES ? Keys.EMPTY : new byte[Math.min(keyCount, MAX_BYTES)];
+        return keyCount > MAX_KEYS_PER_BYTE * MAX_BYTES
+                ? Keys.EMPTY
+                : new byte[Math.min(keyCount + SPARE_BYTES, MAX_BYTES)];
     }
 
     static long hashKey(byte[] bytes, int offset, int keyBytes) {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * thread may use a reader, but only one may use a reader that reads ahead.
  */
 final class PageReader {
+    private static final int MAX_IDLE_BYTES = 256 << 10;
+
     final SegmentSet segments;
     final BlockCache cache;
     private final Consumer<Throwable> failureListener;
@@ -36,6 +38,13 @@ final class PageReader {
     /** Returns a reader on which the caller's thread may call {@link #readAhead}. */
     PageReader copyReader() {
         return new PageReader(segments, cache, failureListener, false);
+    }
+
+    /** Bounds the memory of a reader that is kept for the next page of a scan. */
+    void trimReadAhead() {
+        if (readAheadBuffer != null) {
+            readAheadBuffer.trimRecords(MAX_IDLE_BYTES);
+        }
     }
 
     /** Returns whether a read of {@code ref} would probably wait for the disk. */
@@ -131,30 +140,35 @@ final class PageReader {
         long keyHash = root.deltas().isEmpty() ? 0 : KeyFilter.hashKey(key, 0, key.length);
         for (int deltaIndex = 0; deltaIndex < root.deltas().size(); deltaIndex++) {
             PageRef delta = root.deltas().get(deltaIndex);
-            if (KeyFilter.mayContainKey(delta.keyFilter(), keyHash) && searchTree(root, delta, key, access, sink)) {
+            if (KeyFilter.mayContainKey(delta.keyFilter(), keyHash)
+                    && searchTree(root, delta, key, keyHash, access, sink)) {
                 return;
             }
         }
         if (root.tree() != null) {
-            boolean _ = searchTree(root, root.tree(), key, access, sink);
+            boolean _ = searchTree(root, root.tree(), key, keyHash, access, sink);
         }
     }
 
-    /** The request's next read probably needs the newest delta, which has the rows that every commit changes. */
-    private void readWithNewestDelta(GroupRoot root, PageRef top) {
-        if (!root.deltas().isEmpty() && needsDiskRead(top)) {
-            PageRef newest = root.deltas().getFirst();
-            if (newest.address() != top.address() && needsDiskRead(newest)) {
-                readAhead(List.of(top, newest));
-                readContent(newest, Access.BLOCKING).close();
-            }
+    /**
+     * Reads {@code top} together with the other top pages that may have the key. The newest delta has the rows that every commit changes. So it probably
+     * ends this search if its filter matches, and otherwise the request's next search.
+     */
+    private void readTopPages(GroupRoot root, PageRef top, long keyHash) {
+        PageRef newest = root.deltas().getFirst();
+        if (newest.address() != top.address()) {
+            List<PageRef> pages = root.listTopPages();
+            pages.subList(1, pages.size()).removeIf(page -> !KeyFilter.mayContainKey(page.keyFilter(), keyHash));
+            readAhead(pages);
+            readContent(newest, Access.BLOCKING).close();
         }
     }
 
     /** Returns whether the tree or delta {@code top} has a value or a tombstone for {@code key}. */
-    private boolean searchTree(GroupRoot root, PageRef top, byte[] key, Access access, GroupRows.ValueSink sink) {
-        if (access == Access.BLOCKING) {
-            readWithNewestDelta(root, top);
+    private boolean searchTree(
+            GroupRoot root, PageRef top, byte[] key, long keyHash, Access access, GroupRows.ValueSink sink) {
+        if (access == Access.BLOCKING && !root.deltas().isEmpty() && needsDiskRead(top)) {
+            readTopPages(root, top, keyHash);
         }
         for (PageRef ref = top; ref != null; ) {
             try (Page page = readPage(ref, access)) {

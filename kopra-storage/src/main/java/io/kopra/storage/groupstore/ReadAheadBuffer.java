@@ -22,8 +22,8 @@ final class ReadAheadBuffer {
     private static final int MAX_READ_BYTES = 256 << 10;
 
     private final SegmentSet segments;
-    /** Not verified yet, by address, oldest first. */
-    private final SequencedMap<Long, byte[]> records = new LinkedHashMap<>();
+    /** Not verified yet, by address, least recently used first. */
+    private final SequencedMap<Long, byte[]> records = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
     private long bufferedBytes;
 
@@ -35,14 +35,16 @@ final class ReadAheadBuffer {
         return records.containsKey(ref.address());
     }
 
-    /** Returns a verified copy of the record, or null. */
+    /** Returns the verified record, or null. Only a page is kept, since no value is needed twice. */
     @Nullable
     ByteBuffer findRecord(PageRef ref) {
-        byte[] bytes = records.get(ref.address());
+        boolean isValue = ref.level() == PageRef.VALUE_LEVEL;
+        byte[] bytes = isValue ? records.remove(ref.address()) : records.get(ref.address());
         if (bytes == null) {
             return null;
         }
-        ByteBuffer record = ByteBuffer.wrap(bytes.clone());
+        bufferedBytes -= isValue ? bytes.length : 0;
+        ByteBuffer record = ByteBuffer.wrap(isValue ? bytes : bytes.clone());
         RecordCodec.verifyRecord(record, ref.address());
         return record;
     }
@@ -68,7 +70,11 @@ final class ReadAheadBuffer {
             }
         }
         Lists.partition(runs, FileRange.MAX_BATCH_SIZE).forEach(this::readRuns);
-        while (bufferedBytes > 2 * MAX_BATCH_BYTES) {
+        trimRecords(2 * MAX_BATCH_BYTES);
+    }
+
+    void trimRecords(int maxBytes) {
+        while (bufferedBytes > maxBytes) {
             bufferedBytes -= records.pollFirstEntry().getValue().length;
         }
     }

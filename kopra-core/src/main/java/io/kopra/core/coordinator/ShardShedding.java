@@ -88,8 +88,8 @@ public final class ShardShedding {
     private int overloadedSuccessorTickCount;
     private double smoothedRequestRate;
 
-    /** The request rate at which the node last had to shed a block. */
-    private int excessiveRequestRate;
+    /** The request rate once the last block and its backlog had left, or 0 until then. It is about the capacity of a saturated node. */
+    private int settledRequestRate;
 
     public ShardShedding(
             NodeRuntime runtime,
@@ -123,6 +123,9 @@ public final class ShardShedding {
     public void runTick(boolean isReportDue) {
         LoadReport own = monitor.finishTick();
         blockTicks <<= 1;
+        if (Integer.numberOfTrailingZeros(blockTicks) == RECOVERY_TICKS) {
+            settledRequestRate = own.getRequestsPerSecond();
+        }
         detectRateRise(own.getRequestsPerSecond());
         if (!shedShards.isEmpty() || LoadMonitor.isSlow(own) || own.getIsSaturated()) {
             updateRuns();
@@ -262,7 +265,7 @@ public final class ShardShedding {
         isResuming = false;
         hasTakenBackShards = false;
         recoveredSinceNanos = runtime.getNowNanos();
-        excessiveRequestRate = monitor.getOwnReport().getRequestsPerSecond();
+        settledRequestRate = 0;
         int remainingCount = Math.ceilDiv(votingShardCount, BLOCK_COUNT) * (1 + monitor.getSkippedTickCount());
         for (ShardRun run : candidates) {
             int shardCount = Math.min(remainingCount, run.countShards());
@@ -339,12 +342,12 @@ public final class ShardShedding {
         return runtime.getNowNanos() - recoveredSinceNanos >= delayNanos;
     }
 
-    /** Returns whether another block would leave the rate a quarter below the one that overloaded this node. */
+    /** Returns whether another block would leave the rate a quarter below {@link #settledRequestRate}. */
     private boolean hasLoadFallen(LoadReport own) {
         long servedCount = (long) votingShardCount - shedShards.cardinality();
         return cause == Cause.OVERLOAD
                 && own.getRequestsPerSecond() * (servedCount + Math.ceilDiv(votingShardCount, BLOCK_COUNT))
-                        < excessiveRequestRate * servedCount * 3 / 4;
+                        < settledRequestRate * servedCount * 3 / 4;
     }
 
     /** Returns whether most peers are slow, which makes this node's links late too. */

@@ -50,6 +50,9 @@ class LoadSpreadingScenarioTest {
         runModel(100);
         assertThat(peakLoads[A]).isLessThan(1);
         assertThat(script.getCounter(B, "sheddings")).isLessThanOrEqualTo(4);
+        assertThat(script.getMachine(A).getStatus().getSuccessionsList())
+                .as("the ranges of B and C that A serves")
+                .hasSize(2);
 
         heal.run();
         runModel(9);

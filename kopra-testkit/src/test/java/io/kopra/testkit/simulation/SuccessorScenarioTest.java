@@ -94,6 +94,34 @@ class SuccessorScenarioTest {
         script.auditCluster();
     }
 
+    /** Both successors go on substituting for some time after the hand-back. */
+    @ParameterizedTest
+    @ValueSource(ints = {C, E})
+    void homeWaitsForEachSubstitute(int site) {
+        script.readCount("unknown", site);
+        Runnable heal = script.isolateSites(D);
+        script.runFor(2 * LEASE_NANOS);
+        heal.run();
+        script.runUntil(() -> script.getCounter(D, "started_terms") > 0);
+        Runnable allowAccepts = script.dropMessages(sent -> sent.receiverSite() == site);
+        Runnable allowLeases = script.addRule(transmission -> {
+            if (transmission.getSender().getSite() == site) {
+                transmission.dropNodeMessages(NodeMessage.KindCase.LEASE_REQUEST);
+            }
+        });
+
+        var write = script.execute(D, script.createWrite(groupIds.get(D)));
+        for (int step = 0; step < 300; step++) {
+            script.submit(site, script.createRead(groupIds.get(D)));
+            script.runFor(10 * MILLISECOND_NANOS);
+        }
+
+        script.awaitSuccesses(List.of(write));
+        assertThat(script.getCounter(site, "local_reads")).isPositive();
+        List.of(allowAccepts, allowLeases).forEach(Runnable::run);
+        script.auditCluster();
+    }
+
     /** C holds the term and substitutes for D, but the group has dropped it, so no voter has listed the commit to it. */
     @Test
     void termHolderThatThePlacementDoesNotNameNeedsAnElection() {

@@ -1,5 +1,6 @@
 package io.kopra.cli.admin;
 
+import io.kopra.api.proto.Succession;
 import io.kopra.api.proto.Divergence;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.NodeState;
@@ -164,8 +165,9 @@ public record NodeSummary(
             problems.add("has shard map version " + status.getShardMapVersion());
         }
         if (status.getShedShardCount() > 0) {
-            problems.add("slow or warming up: sheds %d shards".formatted(status.getShedShardCount()));
-        }
+            problems.add("slow, overloaded or warming up: sheds %d shards".formatted(status.getShedShardCount())); }
+ status.getSuccessionsList().stream().collect(Collectors.groupingBy(Succession::getHomeSite, TreeMap::new, Collectors.summingInt(succession -> succession.getEndShard() - succession.getFirstShard())))
+ .forEach((homeSite, shardCount) -> problems.add("serves %d shards for site %s".formatted(shardCount, homeSite)));
         if (status.getJoiningShardCount() > 0) {
             problems.add(
                     "copying the logs of %d shards, in which it has no vote".formatted(status.getJoiningShardCount()));

@@ -43,6 +43,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
 
     // Used only on the event loop.
     private final Router router;
+    private final DirectRoutes directRoutes = new DirectRoutes();
     private final CommitThrottle throttle;
     private final Map<NodeEndpoint, NodeWindows> windowsByEndpoint = new HashMap<>();
     private final Set<Operation> delayedOperations = new HashSet<>();
@@ -179,7 +180,12 @@ final class Dispatcher implements NodeEndpoint.Listener {
     @Override
     public void handleCopyEnd(NodeEndpoint endpoint, Operation operation, RetryState.Step step) {
         getWindows(endpoint).releaseSlot(operation, step);
+        operation.hasFailedCopy = step != RetryState.Step.FINISH;
         if (step == RetryState.Step.FINISH) {
+            String servingSite = operation.retryState.getResponse().getServingSite();
+            if (!servingSite.isEmpty()) {
+                directRoutes.recordServingSite(operation.getRequest().getGroupId(), servingSite);
+            }
             finishOperation(operation);
             throttle.handleAnswer(operation);
         } else if (operation.deadline.isExpired(System.nanoTime()) || isClosed()) {
@@ -254,7 +260,8 @@ final class Dispatcher implements NodeEndpoint.Listener {
         Router.Route route = router.findRoute(operation.getRequest().getGroupId());
         NodeEndpoint local =
                 route.localEndpoints().isEmpty() ? null : route.localEndpoints().get(0);
-        if (sendIfRedirected(route, operation)
+        if (sendIfServingNodeIsKnown(route, operation)
+                || sendIfRedirected(route, operation)
                 || (local != null && !local.getRedirect().getIsStarting() && sendIfUsable(local, operation))) {
             return;
         }
@@ -296,6 +303,18 @@ final class Dispatcher implements NodeEndpoint.Listener {
             // A watcher must learn at once that no site can serve it.
             finishOperation(operation);
         }
+    }
+
+    /** Reads stay with the local node, which serves them itself once they are frequent. So do later copies, since it can relay them. */
+    private boolean sendIfServingNodeIsKnown(Router.Route route, Operation operation) {
+        NodeEndpoint target = operation.getRequest().hasCommit() && !operation.hasFailedCopy
+                ? directRoutes.findEndpoint(route, operation.getRequest().getGroupId())
+                : null;
+        if (target == null) {
+            return false;
+        }
+        operation.retryState.recordRedirect(router.getSite());
+        return sendIfUsable(target, operation);
     }
 
     private boolean sendIfRedirected(Router.Route route, Operation operation) {

@@ -37,6 +37,8 @@ final class NodeEndpoint implements BatchStream.Listener {
     private static final int BULK_IDLE_TICKS = 100;
     private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    private static final long ROUND_TRIP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long SLOW_LINK_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long WATCH_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Larger requests use their own connection, where they delay neither small requests nor probes. */
@@ -59,6 +61,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     private long suspicionNanos;
     private boolean lacksShardMap;
     private boolean hasAnswered;
+    private long minRoundTripNanos = Long.MAX_VALUE;
     private boolean isProbePending;
     private long probeNanos = System.nanoTime();
     private long previousRoundTripNanos = Long.MAX_VALUE;
@@ -136,6 +139,19 @@ final class NodeEndpoint implements BatchStream.Listener {
         }
     }
 
+    /** Keeps {@link #hasSlowedDown} up to date, whether or not the node gets requests. */
+    void measureRoundTripIfDue() {
+        if (mainStream != null && !isProbePending && System.nanoTime() - probeNanos > ROUND_TRIP_INTERVAL_NANOS) {
+            sendTimedProbe(mainStream);
+            scheduleTick();
+        }
+    }
+
+    /** Returns whether the recent round trip is much longer than the shortest so far. Nodes bypass such a link. */
+    boolean hasSlowedDown() {
+        return getRoundTripNanos() - minRoundTripNanos > SLOW_LINK_MARGIN_NANOS;
+    }
+
     private void sendTimedProbe(BatchStream stream) {
         isProbePending = true;
         probeNanos = System.nanoTime();
@@ -200,6 +216,7 @@ final class NodeEndpoint implements BatchStream.Listener {
                 isProbePending = false;
                 previousRoundTripNanos = roundTripNanos;
                 roundTripNanos = lastAnswerNanos - probeNanos;
+                minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
             }
             listener.handleShardMapVersion(stream, batch.getShardMapVersion());
         }

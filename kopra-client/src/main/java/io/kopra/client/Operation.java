@@ -34,6 +34,9 @@ final class Operation {
 
     int backoffCount;
 
+    /** A copy has ended without a final response. */
+    boolean hasFailedCopy;
+
     /** The watch has waited because every node was at its watch limit, and now asks one for the changes so far. */
     boolean ignoresWatchLimit;
 

@@ -1,12 +1,12 @@
 package io.kopra.cli.admin;
 
-import io.kopra.api.proto.Succession;
 import io.kopra.api.proto.Divergence;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.Succession;
 import io.kopra.client.AdminClient.NodeResult;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -165,9 +165,15 @@ public record NodeSummary(
             problems.add("has shard map version " + status.getShardMapVersion());
         }
         if (status.getShedShardCount() > 0) {
-            problems.add("slow, overloaded or warming up: sheds %d shards".formatted(status.getShedShardCount())); }
- status.getSuccessionsList().stream().collect(Collectors.groupingBy(Succession::getHomeSite, TreeMap::new, Collectors.summingInt(succession -> succession.getEndShard() - succession.getFirstShard())))
- .forEach((homeSite, shardCount) -> problems.add("serves %d shards for site %s".formatted(shardCount, homeSite)));
+            problems.add("slow, overloaded or warming up: sheds %d shards".formatted(status.getShedShardCount()));
+        }
+        status.getSuccessionsList().stream()
+                .collect(Collectors.groupingBy(
+                        Succession::getHomeSite,
+                        TreeMap::new,
+                        Collectors.summingInt(succession -> succession.getEndShard() - succession.getFirstShard())))
+                .forEach((homeSite, shardCount) ->
+                        problems.add("serves %d shards for site %s".formatted(shardCount, homeSite)));
         if (status.getJoiningShardCount() > 0) {
             problems.add(
                     "copying the logs of %d shards, in which it has no vote".formatted(status.getJoiningShardCount()));

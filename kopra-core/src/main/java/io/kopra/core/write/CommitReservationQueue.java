@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Fair contention on one group. A stale optimistic transaction waits here for its refusal. The refusal is sent when the
@@ -28,7 +29,7 @@ final class CommitReservationQueue {
     private static final int TURN_ROUND_TRIPS = 5;
 
     /** {@code refusal} is valid once {@code logPosition} has committed. */
-    record Waiter(PendingCall call, Response refusal, long logPosition) {}
+    record Waiter(PendingCall call, int clientSite, Response refusal, long logPosition) {}
 
     private final NodeRuntime runtime;
     private final LocalVoter localVoter;
@@ -53,12 +54,17 @@ final class CommitReservationQueue {
     /** Returns false if too many transactions of the call's site wait already. */
     boolean tryAddWaiter(PendingCall call, Response refusal, long logPosition) {
         waiters.removeIf(waiter -> waiter.call().isDone());
-        int site = call.getOrigin().site();
-        return waiters.stream()
-                                .filter(waiter -> waiter.call().getOrigin().site() == site)
-                                .count()
-                        < MAX_WAITERS_PER_SITE
-                && waiters.add(new Waiter(call, refusal, logPosition));
+        int site = findClientSite(call);
+        return waiters.stream().filter(waiter -> waiter.clientSite() == site).count() < MAX_WAITERS_PER_SITE
+                && waiters.add(new Waiter(call, site, refusal, logPosition));
+    }
+
+    private int findClientSite(PendingCall call) {
+        String siteName = call.getRequest().getCommit().getRedirectingSite();
+        return IntStream.range(0, localVoter.topology().getSiteCount())
+                .filter(site -> localVoter.topology().getSiteName(site).equals(siteName))
+                .findFirst()
+                .orElse(call.getOrigin().site());
     }
 
     List<Waiter> getWaiters() {
@@ -127,7 +133,7 @@ final class CommitReservationQueue {
     private void removeLateWaiters(Replica replica, VoterSet voters) {
         for (Waiter waiter : List.copyOf(waiters)) {
             PendingCall.Origin origin = waiter.call().getOrigin();
-            long neededNanos = computeTurnNanos(voters, origin.site()) / 2;
+            long neededNanos = computeTurnNanos(voters, waiter.clientSite()) / 2;
             if (origin.deadlineNanos() - runtime.getNowNanos() < neededNanos
                     && waiter.logPosition() <= replica.getCommitPosition()) {
                 waiter.call().sendResponse(waiter.refusal());
@@ -156,10 +162,9 @@ final class CommitReservationQueue {
         int siteCount = voters.getSiteCount();
         Waiter next = Collections.min(
                 waiters,
-                Comparator.comparingInt(
-                        waiter -> Math.floorMod(waiter.call().getOrigin().site() - lastSite - 1, siteCount)));
+                Comparator.comparingInt(waiter -> Math.floorMod(waiter.clientSite() - lastSite - 1, siteCount)));
         waiters.remove(next);
-        lastSite = next.call().getOrigin().site();
+        lastSite = next.clientSite();
         turnId = runtime.environment().random().nextLong(1, Long.MAX_VALUE);
         long defaultNanos = computeTurnNanos(voters, lastSite);
         long requestedNanos = computeRequestedNanos(next.call());

@@ -3,6 +3,7 @@ package io.kopra.testkit.simulation;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
@@ -94,6 +95,9 @@ class ProposalBatchScenarioTest {
 
     @Test
     void majorityDoesNotCommitPastAReaderThatHoldsLeases() {
+        // A witness that is nearer than the reader gets every entry.
+        script.cluster.getNetwork().setRoundTrip(A, D, ROUND_TRIP_NANOS / 3);
+        script.runFor(LEASE_NANOS);
         script.makeReader(GROUP_ID, B);
         long batchCount = script.getCounter(A, "proposal_batches");
         script.dropMessages(sent -> sent.receiverSite() == B);

@@ -1,5 +1,6 @@
 package io.kopra.core.routing;
 
+import io.kopra.api.proto.Request;
 import com.google.common.base.Equivalence;
 import io.kopra.api.proto.Change;
 import io.kopra.api.proto.Consistency;
@@ -303,9 +304,15 @@ public final class Forwarder {
         Forward forward = forwards.remove(forwardId);
         if (forward != null) {
             windows.recordResponse(forward.memberId(), forward.call().getCall(), response);
-            forward.call().sendResponse(markOverloadAsRemote(response));
-        }
-    }
+            forward.call().sendResponse(addServingSite(forward, markOverloadAsRemote(response))); } }
+
+ private Response addServingSite(Forward forward, Response response) {
+ Request request = forward.call().getRequest();
+ Peer peer = topology.findPeer(forward.memberId());
+ boolean isServedByLeader = request.hasCommit() || (request.hasRead() && request.getRead().getConsistency() == Consistency.CURRENT);
+ return isServedByLeader && peer != null && !response.hasError() && response.getServingSiteBytes().isEmpty()
+   ? response.toBuilder().setServingSite(topology.getSiteName(peer.getSite())).build() : response;
+ }
 
     private static Response markOverloadAsRemote(Response response) {
         if (response.getError().getOverloadScope() == OverloadScope.OVERLOAD_SCOPE_WATCH_LIMIT) {

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The voters of a shard in one epoch, one for each site, as seen from one of them. */
 public final class VoterSet {
+    /** Of the 25 ms that the latency budget of a write allows beside its round trips. */
+    private static final int MAX_DETOUR_MICROS = 15_000;
+
     private final Shard record;
     private final int ownSite;
     private final @Nullable Peer[] peers;
@@ -211,9 +214,29 @@ public final class VoterSet {
     public int findNearestMajority(int fromSite, int candidates) {
         int sites = candidates;
         while (SiteSets.countSites(sites) > getMajority()) {
-            sites = SiteSets.remove(sites, findMinimumSite(sites, site -> -getDistanceMicros(fromSite, site)));
+            sites = SiteSets.remove(sites, findFarthestSite(fromSite, sites));
         }
         return sites;
+    }
+
+    private int findFarthestSite(int fromSite, int candidates) {
+        return findMinimumSite(candidates, site -> -getDistanceMicros(fromSite, site));
+    }
+
+    /**
+     * Returns the majority among {@code candidates} that logs the entries of {@code leaderSite} while {@code absentSite} is down. That
+     * site's successor has twice its usual load, so it is not the farthest member if another is almost as near.
+     */
+    public int findOutageMajority(int leaderSite, int candidates, int absentSite) {
+        int sites = findNearestMajority(leaderSite, candidates);
+        int farthestSite = findFarthestSite(leaderSite, sites);
+        int nextSite = findNearestSite(leaderSite, candidates & ~sites);
+        return nextSite >= 0
+                        && farthestSite == findNearestSite(absentSite, candidates)
+                        && getDistanceMicros(leaderSite, nextSite) - getDistanceMicros(leaderSite, farthestSite)
+                                <= MAX_DETOUR_MICROS
+                ? SiteSets.remove(sites, farthestSite) | SiteSets.of(nextSite)
+                : sites;
     }
 
     /** Returns the other sites that every leader sends its entries to while only this node is absent. */
@@ -221,7 +244,9 @@ public final class VoterSet {
         int otherSites = SiteSets.remove(getVotingSites(), ownSite);
         int sites = otherSites;
         for (int leaderSite = 0; leaderSite < peers.length; leaderSite++) {
-            sites &= SiteSets.contains(otherSites, leaderSite) ? findNearestMajority(leaderSite, otherSites) : sites;
+            sites &= SiteSets.contains(otherSites, leaderSite)
+                    ? findOutageMajority(leaderSite, otherSites, ownSite)
+                    : sites;
         }
         return sites;
     }

@@ -246,9 +246,13 @@ public final class ChangeLog {
         return getLastSequence();
     }
 
+    /** Leaders send nothing to a standby site that is no reader, so it counts as disconnected. */
     private boolean isMissedByConnectedPeer(RecentAccept accept) {
         VoterSet voters = topology.findVoters(accept.shard);
-        int connectedSites = voters == null ? SiteSets.ALL : voters.selectMemberSites(peer -> !peer.isDisconnected());
+        int connectedSites = voters == null
+                ? SiteSets.ALL
+                : voters.selectMemberSites(peer -> !peer.isDisconnected())
+                        & ~(voters.getStandbySites(accept.shard) & ~accept.recipients.readerSites());
         return (findMissingSites(accept) & connectedSites) != 0;
     }
 

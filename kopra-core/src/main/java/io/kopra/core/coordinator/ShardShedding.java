@@ -301,7 +301,10 @@ public final class ShardShedding {
         isResuming |= arePeersAtFault
                 || hasBackoffEnded()
                 || (hasRecovered && overloadedSuccessorTickCount > MAX_OVERLOADED_SUCCESSOR_TICKS);
+        // Each handover costs elections and resent writes, so a node that is still full takes nothing back.
+        boolean hasCapacity = cause != Cause.OVERLOAD || own.getLoopCpuPercent() < Successors.MAX_RECEIVER_CPU_PERCENT;
         if ((isResuming || (hasRecovered && hasLoadFallen(own)))
+                && hasCapacity
                 && (countImpairedTicks(1) == 0 || arePeersAtFault)
                 && shedRuns.stream().anyMatch(run -> leases.hasMajorityGrant(run.voters()))) {
             takeBackBlock(shedRuns, successorRate);

@@ -19,7 +19,7 @@ import java.util.List;
  */
 public final class Successors {
     /** An overloaded node fails requests, so its receiver may be busier than one with spare capacity. */
-    static final int MAX_RECEIVER_CPU_PERCENT = 90;
+    static final int MAX_RECEIVER_CPU_PERCENT = 85;
 
     private final NodeRuntime runtime;
     private final Topology topology;

@@ -180,7 +180,7 @@ public final class BatchLeader {
                 localVoter.getSite(),
                 votes.createBatchVote(proposals, -1L >>> (Long.SIZE - batch.proposalCount))));
         long delayNanos = skipping.computeHedgeDelayNanos(
-                recipients.voters(), ~recipients.sites().skippedSites());
+                recipients.voters(), ~recipients.sites().skippedSites(), recipients.standbySites());
         runtime.timers().scheduleAt(proposals.startNanos + delayNanos, () -> handleOverdueVotes(batch));
         return batch;
     }

@@ -168,7 +168,7 @@ public final class Replicator {
 
     private boolean tryProposeInBatch(Replica replica, List<Entry> entries) {
         Replication replication = findReplication(replica);
-        // A new leader's replication has only its ballot to announce, which the batch then does to every voter.
+        // A new leader's replication has only its ballot to announce, which the batch then does.
         boolean isAnnouncing = replication != null
                 && !replica.hasTail()
                 && replication.settledPosition == VoteTally.NO_POSITION
@@ -179,7 +179,10 @@ public final class Replicator {
             return false;
         }
         VoterSet voters = localVoter.getVoters(replica);
-        int skippedSites = isAnnouncing ? 0 : skipping.chooseSkippedSites(replica, voters, entries);
+        // A witness that was skipped would have to fetch the retained entries, and knows the leader from its Prepare or
+        // term.
+        boolean reachesAllVoters = isAnnouncing && replica.getStablePosition() == replica.getCommitPosition();
+        int skippedSites = reachesAllVoters ? 0 : skipping.chooseSkippedSites(replica, voters, entries);
         if (!batchLeader.canExtendTail(replica, skippedSites)) {
             return false;
         }
@@ -306,17 +309,19 @@ public final class Replicator {
         replication.isHedgeScheduled = true;
         long position = replica.getLastPosition();
         int fullSites = ~replication.skippedSites;
-        runtime.timers()
-                .scheduleAfter(skipping.computeHedgeDelayNanos(localVoter.getVoters(replica), fullSites), () -> {
-                    replication.isHedgeScheduled = false;
-                    if (!replica.hasTail() || !replication.equals(findReplication(replica))) {
-                        return;
-                    }
-                    if (replication.votes.getMajorityPosition() < position) {
-                        hedgeLateVotes(replica, replication, fullSites & ~replication.votes.getAcceptedSites(position));
-                    }
-                    scheduleHedge(replica, replication);
-                });
+        VoterSet voters = localVoter.getVoters(replica);
+        long delayNanos =
+                skipping.computeHedgeDelayNanos(voters, fullSites, voters.getStandbyPeerSites(replica.getShard()));
+        runtime.timers().scheduleAfter(delayNanos, () -> {
+            replication.isHedgeScheduled = false;
+            if (!replica.hasTail() || !replication.equals(findReplication(replica))) {
+                return;
+            }
+            if (replication.votes.getMajorityPosition() < position) {
+                hedgeLateVotes(replica, replication, fullSites & ~replication.votes.getAcceptedSites(position));
+            }
+            scheduleHedge(replica, replication);
+        });
     }
 
     private void hedgeLateVotes(Replica replica, Replication replication, int lateSites) {

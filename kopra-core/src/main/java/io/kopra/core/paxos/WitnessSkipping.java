@@ -46,16 +46,28 @@ final class WitnessSkipping {
         int readySites = voters.getWritableSites(runtime.isDiskFull())
                 & voters.getResponsiveSites()
                 & ~voters.getStandbyPeerSites(replica.getShard());
-        // A witness must fetch all retained entries before it can vote, so it misses only a few of them.
-        if ((rowSites & ~readySites) != 0
-                && replica.getLastPosition() - replica.getStablePosition() >= Placements.MAX_LISTED_ENTRIES) {
-            return 0;
+        int absentSites = rowSites & ~readySites;
+        if (absentSites != 0) {
+            return witnesses
+                    & chooseSkippedSitesInOutage(
+                            replica, voters, readySites, Integer.numberOfTrailingZeros(absentSites));
         }
-        if ((rowSites & ~readySites) == 0 && canSkipSites(voters, rowSites, witnesses)) {
+        if (canSkipSites(voters, rowSites, witnesses)) {
             return witnesses;
         }
         int neededSites = voters.findNearestMajority(topology.getSite(), readySites);
         return canSkipSites(voters, neededSites, witnesses & ~neededSites) ? witnesses & ~neededSites : 0;
+    }
+
+    /**
+     * A skipped witness must fetch all retained entries before it can vote, so it misses only a few. For the same reason late votes
+     * do not end the skipping here: under load, those fetches would make more votes late.
+     */
+    private int chooseSkippedSitesInOutage(Replica replica, VoterSet voters, int readySites, int absentSite) {
+        return SiteSets.countSites(readySites) <= voters.getMajority()
+                        || replica.getLastPosition() - replica.getStablePosition() >= Placements.MAX_LISTED_ENTRIES
+                ? 0
+                : ~voters.findOutageMajority(topology.getSite(), readySites, absentSite);
     }
 
     /** Returns whether {@code neededSites} are a prompt majority that none of {@code skippedSites} would make faster. */
@@ -77,7 +89,12 @@ final class WitnessSkipping {
     }
 
     /** Returns how long the leader waits for {@code sites} before it sends the entry to the witnesses after all. */
-    long computeHedgeDelayNanos(VoterSet voters, int sites) {
+    long computeHedgeDelayNanos(VoterSet voters, int sites, int standbySites) {
+        boolean skipsInOutage = (voters.getVotingSites() & ~sites) != 0
+                && (sites & voters.getVotingSites() & (standbySites | ~voters.getResponsiveSites())) != 0;
+        if (skipsInOutage) {
+            return runtime.intervals().getRetryNanos();
+        }
         return Math.min(
                 findLongestRoundTripMicros(voters, sites) * 1000L + computeMarginNanos(voters, sites),
                 runtime.intervals().getRetryNanos());

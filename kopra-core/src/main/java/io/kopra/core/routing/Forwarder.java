@@ -1,12 +1,12 @@
 package io.kopra.core.routing;
 
-import io.kopra.api.proto.Request;
 import com.google.common.base.Equivalence;
 import io.kopra.api.proto.Change;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.OverloadScope;
 import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.clock.ClusterClocks;
@@ -304,15 +304,24 @@ public final class Forwarder {
         Forward forward = forwards.remove(forwardId);
         if (forward != null) {
             windows.recordResponse(forward.memberId(), forward.call().getCall(), response);
-            forward.call().sendResponse(addServingSite(forward, markOverloadAsRemote(response))); } }
+            forward.call().sendResponse(addServingSite(forward, markOverloadAsRemote(response)));
+        }
+    }
 
- private Response addServingSite(Forward forward, Response response) {
- Request request = forward.call().getRequest();
- Peer peer = topology.findPeer(forward.memberId());
- boolean isServedByLeader = request.hasCommit() || (request.hasRead() && request.getRead().getConsistency() == Consistency.CURRENT);
- return isServedByLeader && peer != null && !response.hasError() && response.getServingSiteBytes().isEmpty()
-   ? response.toBuilder().setServingSite(topology.getSiteName(peer.getSite())).build() : response;
- }
+    private Response addServingSite(Forward forward, Response response) {
+        Request request = forward.call().getRequest();
+        Peer peer = topology.findPeer(forward.memberId());
+        boolean isServedByLeader =
+                request.hasCommit() || (request.hasRead() && request.getRead().getConsistency() == Consistency.CURRENT);
+        return isServedByLeader
+                        && peer != null
+                        && !response.hasError()
+                        && response.getServingSiteBytes().isEmpty()
+                ? response.toBuilder()
+                        .setServingSite(topology.getSiteName(peer.getSite()))
+                        .build()
+                : response;
+    }
 
     private static Response markOverloadAsRemote(Response response) {
         if (response.getError().getOverloadScope() == OverloadScope.OVERLOAD_SCOPE_WATCH_LIMIT) {

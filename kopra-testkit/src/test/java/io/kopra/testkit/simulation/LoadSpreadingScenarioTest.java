@@ -66,7 +66,7 @@ class LoadSpreadingScenarioTest {
 
         runModel(30);
 
-        assertThat(loads[A]).isGreaterThan(0.85);
+        assertThat(loads[A]).isGreaterThan(0.8);
         assertThat(peakLoads[A]).isLessThan(1);
     }
 

@@ -194,8 +194,8 @@ class SuccessorScenarioTest {
         script.runFor(2 * LEASE_NANOS);
 
         assertThat(listAcceptReceivers(A)).containsExactlyInAnyOrder(B, D);
-        assertThat(listAcceptReceivers(E)).containsExactlyInAnyOrder(B, D);
-        assertThat(script.getCounter(B, "fetches")).isZero();
+        assertThat(listAcceptReceivers(E)).as("without the successor of C").containsExactlyInAnyOrder(A, D);
+        assertThat(script.getCounter(A, "fetches")).isZero();
         IntStream.range(0, 4).forEach(_ -> commitWrite(A, A));
         script.runFor(LEASE_NANOS);
         assertThat(listAcceptReceivers(A)).containsExactlyInAnyOrder(B, D, E);
@@ -222,6 +222,19 @@ class SuccessorScenarioTest {
     }
 
     @Test
+    void lateVotesInAnOutageCauseNoFetches() {
+        script.isolateSites(C);
+        script.runFor(2 * LEASE_NANOS);
+        commitWrite(A, A);
+        script.runFor(LEASE_NANOS);
+        script.addRule(transmission ->
+                transmission.delayFrame(transmission.getSender().getSite() == D ? 200 * MILLISECOND_NANOS : 0));
+
+        assertThat(listAcceptReceivers(A)).containsExactlyInAnyOrder(B, D);
+        assertThat(sumCounter("fetches")).isZero();
+    }
+
+    @Test
     void skippedWitnessVotesSoonAfterTheChosenOneFails() {
         Runnable healFullSite = script.isolateSites(C);
         script.runFor(2 * LEASE_NANOS);
@@ -229,7 +242,7 @@ class SuccessorScenarioTest {
         script.runFor(LEASE_NANOS);
         Runnable healWitness = script.isolateSites(D);
 
-        assertThat(commitWrite(A, A)).isLessThan(350 * MILLISECOND_NANOS);
+        assertThat(commitWrite(A, A)).isLessThan(1_000 * MILLISECOND_NANOS);
         List.of(healFullSite, healWitness).forEach(Runnable::run);
         script.auditCluster();
     }

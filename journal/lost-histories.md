@@ -36,7 +36,7 @@ After a snapshot of memory and disk, the durable path also stops where a voter's
 
 Not checked: that the reset token changes after a forced start that lost nothing, or after a declared rollback. The checker only permits those changes.
 It requires one after a recovery, a restore, a deletion, and a forced start that lost a state which a client had read.
-`BackupSimulation` has its own workload and runs without this checker.
+`BackupSimulation` runs under this checker too, with its balances as unmodeled rows. Its own sum checks its messages.
 
 The checker takes about 14% of a run's CPU time, in a profile of 250 seeds.
 
@@ -79,23 +79,42 @@ For the first, setting `is_recovering` at the eviction was the first idea. But t
 - **Grants were matched by incarnation,** which a rollback repeats. That gave false `commit rule` violations.
 - **The simulated operator restarted nodes that were stuck.** No manual says so, and it hid the first two bugs below. It no longer does.
 
+## Twelve failing seeds
+
+Five of 20,000 default seeds and seven of 2,500 with `-Dkopra.lossProbability=1` failed at 1ba4296b. [Unequal forks](unequal-forks.md) has the four with `replica checksum`.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 21013186 | Rolled-back voters committed under a provisional map. The lost map returned, in which one of them was drained, and that node deleted the last live copy | It sets its data aside (`MapBranches.discardsVotes`) |
+| 601778 | The joining member that decided a recovery had the latest rows itself. It searched only its sources, dropped its rows, and emptied the group | It installs its own rows, as a forced node does |
+| 600071, 600368, 600871 | A skipped member gave a witness a later stable position between the forced node's resync and the eviction | The forced node restarts after the eviction, and resyncs again |
+| 601232, 21001476 | The only other voter of a forced node became empty. The forced node ignored the skipped one, and no map could give that up | The forced node restarts, which withdraws the command |
+| 21014325 | The checker, twice. A vote for an erased run was synced 0.5 ms after the rollback, and the next run repeated that ballot. Then the lost map replaced a holder of rows, and `retention` blamed an unrelated record | A vote for entries that only an erased run has sent counts for nothing. After a loss, `retention` checks the records that trim or drop |
+
+Each product fix has a scenario that fails without it. The traces of the stalled seeds gave their causes, but the seeds were not rerun: the restart changes every later draw.
+
+| Option, by reasoning | Why not |
+|---|---|
+| Set `is_recovering` at the eviction | The group would wait for a replacement node, and a second forced start may not decide in a recovering shard |
+| Repeat the resync in the running node | Every role would need a transition from verified to unverified. A restart has that code already |
+| A random value in each ballot | A lost ballot can be higher than the new one anyway, so history ids must tell the entries apart in either case |
+| Set data aside only if the lost map leaves the node no shard | Built first. A node that keeps another shard would still delete acknowledged commits |
+
+**One check is weaker.** A skipped member can commit until a map gives it up, and those commits are lost with its rows (seed 700087 of the first fix). That group used to stall.
+The checker now permits the loss again when a source adopts the eviction, down to what the remaining disks can rebuild, as it does in a recovery.
+
+## Leads from a review
+
+| Lead | Result |
+|---|---|
+| A restart skips the lease wait for a new reset token | Real. A starting node now treats each nonzero token as new. That costs at most one lease, and only while a peer is silent. A stored flag would avoid even that, but the start-up check adopts maps too |
+| `select-map` keeps the reset tokens | Real. Each node that gets the command durably requires new tokens, and the selected side gets it first |
+| A snapshot read shows a new token a lease early | Harmless. Tokens are only compared for equality, so an early one costs another resync, whereas a late one could hide a reset |
+| A watch of positions accepts a lost pair | Only below the group's position, and it then delivers the latest pair at once, which is true. An exact check needs every past id |
+
 ## Open
 
 - A running node reports the branch of a starting one as a conflict until it restarts, if a recovery's executor is lost before it has sent its map.
-- A forced node that loses its majority ignores the peers that it skipped, and they wait for it.
+- A forced node whose majority is down, and not empty, waits for it, and so do the peers that it skipped. Withdrawing is unsafe then: that majority may have chosen the eviction, and both sides would be rebuilt.
+- If a lost map has taken shards from all voters of another shard, all of them set their data aside, and that shard has no survivor.
 - A rollback can repeat a ballot, since incarnations are counted. Only the history ids tell its entries apart.
-- If a skipped member gives a witness a later stable position after the forced node's resync, and is then evicted, that group has no rows and its shard's join never ends (seed 301638 at "Keep the recovery member while a member joins the system shard").
-  Setting `is_recovering` at the eviction should fix it, now that a replica keeps its last rows.
-
-### Failing seeds
-
-These ran at the commit "Correct outdated statements on backups, erasure and error codes", or two commits before it. None has been traced.
-Of the 20,000 default seeds from 21,000,000, five fail, and each of them injects a loss. With `-Dkopra.lossProbability=1`, seven of the 2,500 from 600,001 fail.
-
-| Seeds | Violation |
-|---|---|
-| 21014325 | `agreement`, after a rollback of a majority: a voter accepts a second entry for one position in one round |
-| 21013186 | `retention`, after a rollback of a majority: one voter holds rows at the stable position |
-| 21006209, 21006795, 600092, 600400 | `replica checksum`, after a recovery, a forced start or a rollback |
-| 601778 | `node recover` empties a group although the checker has a survivor at position 16 |
-| 21001476, 600071, 600368, 600871, 601232 | A join or a start never ends after a forced start |

@@ -21,8 +21,8 @@ A message is identified by its position, its index, its shard's **generation** a
 
 - The controller draws a random generation whenever a shard may have lost commits: a majority has started without sync watermarks, or an operator has run `force-start`,
   `recover` or `declare-rollback`. A node that needs one handles no call and no vote until it has it.
-- A receiver has one mark row for each sender and generation. A pending message keeps its generation, so a power loss causes no duplicate. `predecessor` and receipts name it too.
-- A mark has a sequence for each of the last four proposers, and one for all earlier ones. An undecided entry at a lost position has another proposer than the lost messages, so it is not covered.
+- A receiver has one mark row for each sender, generation and proposer. A pending message keeps its generation, so a power loss causes no duplicate. `predecessor` and receipts name it too.
+- An undecided entry at a lost position has another proposer than the lost messages, so it is not covered.
 - A node that adopts a map of [another branch](map-branches.md) asks for a new generation, and stores that need with the map.
 - The outbox's keys are unchanged, since positions still order the messages within one history.
 
@@ -34,16 +34,13 @@ A shard that had jumped uses its `recovery_count` as its generation until the fi
 | Refuse enqueues while the map is provisional | Fixes only the first case, and stops all senders while another shard's majority is down |
 | A counter instead of a random value | A rollback repeats it |
 | The requester's random token as the generation | Built first. A delayed request can be answered a second time, which restores a used generation |
-| One row for each proposer, and no generation | Exact, and needs no detection of losses. But every restart and election adds a permanent row for each active pair of groups |
+| The last four proposers in one row, and one sequence for all earlier ones | Built first, to bound the rows. It dropped an undecided entry's message after five proposers of a lost history. No bounded mark is exact, since any earlier proposer may be the one that survives |
 | All generations in one row | With one site each reboot is a generation, and each delivery would rewrite all of them |
 | Give pending messages the new generation | Duplicates after a plain power loss: a delivered message stays in the outbox until its receipt commits |
 | Derive a merged map's generation from both branches | Every pair of maps has another result, so gossip need not converge |
 
-**Cost.** A mark's value grows from 12 bytes to 33, and to 96 after four changes of the sender's leader. Each generation adds one row for each pair of groups that uses it. Those rows
+**Cost.** Each generation and each leader of the sender adds one row, of 25 bytes plus the sender's id, to each receiver that it sends to. That is at most one row for each message. Those rows
 are never deleted, because a restored disk can bring back messages of any generation.
-
-**What remains.** An undecided entry's message is still taken as applied if more than four proposers of the lost history have sent to the same receiver, all while its own leader was isolated.
-Only the unbounded option above removes that. The limits of `node recover` already cover it: the message was queued before the recovery.
 
 ## Tests
 
@@ -57,4 +54,4 @@ Only the unbounded option above removes that. The limits of `node recover` alrea
 | A receipt is compared by its position only | 1 |
 | A predecessor is looked up only in its successor's generation | 1 |
 
-Proposers alone would pass the first case as it was reported, so its test restarts the leader before each of eight lost messages.
+These counts are from the design with four proposers in a row.

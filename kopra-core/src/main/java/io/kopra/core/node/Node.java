@@ -391,7 +391,7 @@ public final class Node implements CallHandler {
     public void changeMembership(MembershipChange change, Consumer<@Nullable RequestError> onFinished) {
         if (change.hasSelectMap()) {
             selectMap(change.getSelectMap());
-            onFinished.accept(null);
+            batches.runAfterSync(() -> onFinished.accept(null));
             return;
         }
         if (startupCheck != null && change.hasDeclareLost()) {
@@ -420,6 +420,12 @@ public final class Node implements CallHandler {
         if (!selected.getClusterId().equals(own.getClusterId()) || selected.getShardsCount() != own.getShardsCount()) {
             throw new KopraException(
                     ErrorCode.INVALID_REQUEST, "select_map is no shard map of cluster " + own.getClusterId());
+        }
+        // Clients may have read commits of the discarded branch, in any shard.
+        if (running != null) {
+            running.requireResetTokens();
+        } else if (!Objects.requireNonNull(startupCheck).tryRequireResetTokens()) {
+            throw new KopraException(createNotRunningError());
         }
         if (MapConflicts.haveConflict(own, selected)) {
             ShardMap next = ProvisionalMaps.supersedeMap(selected, own);

@@ -38,9 +38,14 @@ public sealed interface Event {
      * What the client returned for a write.
      *
      * @param position if committed
+     * @param historyId if committed; 0 in a history of release 0.5.0
      * @param error the code, if not committed
      */
-    record Result(Outcome outcome, long position, @Nullable String error) {
+    record Result(
+            Outcome outcome,
+            long position,
+            long historyId,
+            @Nullable String error) {
         public Result {
             requireNonNull(outcome, "outcome");
         }
@@ -101,7 +106,8 @@ public sealed interface Event {
     }
 
     /** {@code previousIndex} is that of the watch's previous change, or the length at the position where it began. */
-    record WatchedChange(Call call, long position, long previousIndex, List<ListEntry> entries) implements Event {
+    record WatchedChange(Call call, long position, long historyId, long previousIndex, List<ListEntry> entries)
+            implements Event {
         public WatchedChange {
             requireNonNull(call, "call");
             entries = List.copyOf(entries);

@@ -10,6 +10,7 @@ public enum Guarantee {
     REAL_TIME_ORDER,
     COMMITTED_PREFIX,
     READ_POSITION,
+    HISTORY_ID,
     WATCH,
     QUEUE,
     MAJORITY,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.ConditionalWriteBuilder;
 import io.kopra.api.Counters;
 import io.kopra.api.Key;
+import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupState;
@@ -82,8 +83,10 @@ final class BackupSimulation {
     BackupSimulation(long seed, Variant variant) {
         this.variant = variant;
         random = new SeededRandom(seed);
-        cluster = new SimulatedCluster(ClusterSettings.drawSettings(random.splitRandom()), random.splitRandom());
-        client = new SimulatedClient(cluster, random.splitRandom(), (_, _) -> {});
+        Testbed testbed = Testbed.createTestbed(ClusterSettings.drawSettings(random.splitRandom()), random);
+        listAccounts().forEach(groupId -> testbed.checker().allowUnmodeledWrites(groupId, KeyRanges.ALL_KEYS));
+        cluster = testbed.cluster();
+        client = testbed.client();
         leaseNanos = cluster.getSettings().getLeaseNanos();
         siteCount = cluster.getSettings().topology().getSiteCount();
     }

@@ -116,6 +116,8 @@ class MapConflictScenarioTest {
 
         MembershipChange.Builder selection =
                 MembershipChange.newBuilder().setSelectMap(fetchMap(replacements.getFirst()));
+        assertThat(script.changeMembership(getIndex(replacements.getFirst()), selection))
+                .isNull();
         for (int site : List.of(A, C)) {
             assertThat(script.changeMembership(getIndex(systemMachines.get(site)), selection))
                     .isNull();
@@ -125,6 +127,10 @@ class MapConflictScenarioTest {
         script.awaitSettledMembers();
 
         assertThat(groupIds).allMatch(id -> script.readCount(id, A) == 1);
+        assertThat(script.awaitSuccesses(groupIds.stream()
+                        .map(id -> script.execute(A, script.createRead(id)))
+                        .toList()))
+                .noneMatch(response -> response.getResetToken() == 0);
         assertThat(getStatus(systemMachines.get(A)).getConflictingMapAddressesList())
                 .isEmpty();
     }

@@ -13,7 +13,8 @@ import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.SetPlacement;
-import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.proto.Frame;
+import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MembershipHistory;
 import io.kopra.testkit.simulation.cluster.SeededRandom;
 import java.util.List;
@@ -112,18 +113,26 @@ class RecoveryScenarioTest {
     @Test
     void joiningMemberContinuesFromItsOwnRowsIfTheyAreTheLatest() {
         script.commitWrites(A, List.of(GROUP_ID), 2);
-        // Without its reports, the member copies the group and never becomes a voter.
+        // The member copies the group, and never becomes a voter.
         Runnable deliverReports = script.addRule(transmission -> {
-            if (transmission.getFrame().getNodeMessagesList().stream()
-                    .map(NodeMessage::getMembership)
-                    .anyMatch(message -> message.getMemberReport().getCopiedJoinEpochsCount()
-                                    + message.getIndirectProbe().getReport().getCopiedJoinEpochsCount()
-                            > 0)) {
-                transmission.dropFrame();
-            }
+            Frame.Builder frame = transmission.getFrame().toBuilder();
+            frame.getNodeMessagesBuilderList().stream()
+                    .filter(message -> message.getMembership().hasMemberReport())
+                    .forEach(message -> message.getMembershipBuilder()
+                            .getMemberReportBuilder()
+                            .clearCopiedJoinEpochs());
+            transmission.replaceFrame(frame.build());
         });
-        script.getMachine(C).getData().wipeDisks().run();
-        script.runFor(10 * LEASE_NANOS);
+
+        Machine joiner = script.cluster.addMachine(C);
+        MembershipChange.Builder replacement = MembershipChange.newBuilder();
+        replacement
+                .getReplaceBuilder()
+                .setNodeName("c1")
+                .setNewNodeName(joiner.getName())
+                .setNewAddress(joiner.createMember().getAddress());
+        assertThat(script.changeMembership(A, replacement)).isNull();
+        script.runFor(20 * LEASE_NANOS);
         Runnable heal = script.isolateSites(C);
         commitPlacement("a", "b", "c", "d");
         script.commitWrites(A, List.of(GROUP_ID), 3);
@@ -133,6 +142,7 @@ class RecoveryScenarioTest {
         script.runFor(2 * LEASE_NANOS);
         List.of(A, B, D)
                 .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        var _ = script.getMachine(C).getData().wipeDisks();
         heal.run();
         script.runFor(5 * LEASE_NANOS);
 

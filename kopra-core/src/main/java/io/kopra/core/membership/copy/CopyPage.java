@@ -332,6 +332,10 @@ final class CopyPage {
                     continue;
                 }
                 installOwnRowsIfLatest(group);
+            } else if (group.isLost
+                    && lacksRows(group)
+                    && group.findRows(group.getReplica().getCommitPosition()) == NO_SOURCE) {
+                installOwnRowsIfLatest(group);
             }
             if (mustGiveUpRows(group)) {
                 skipLostEntries(group);

@@ -56,6 +56,7 @@ public final class HistoryChecker {
         new RealTimeChecker(histories, lists, violations).checkOrder();
         histories.forEach(new ReadChecker(lists, violations)::checkReads);
         new PositionChecker(violations).checkPositions(histories);
+        histories.forEach(new HistoryIdChecker(violations)::checkHistoryIds);
         long deliveryCount = new QueueChecker(lists, violations).checkMessages();
         return createReport(histories, deliveryCount, violations);
     }

@@ -60,7 +60,8 @@ final class GroupWatcher implements WatchListener {
     public void onChange(Change change) {
         List<ListEntry> entries = GroupRows.parseAppendedEntries(change);
         Call call = clients.endCall(group, site, clients.getHistory().getNowNanos());
-        clients.getHistory().appendEvent(new WatchedChange(call, change.getPosition(), lastIndex, entries));
+        clients.getHistory()
+                .appendEvent(new WatchedChange(call, change.getPosition(), change.getHistoryId(), lastIndex, entries));
         if (!entries.isEmpty()) {
             lastIndex = entries.getLast().index();
         }

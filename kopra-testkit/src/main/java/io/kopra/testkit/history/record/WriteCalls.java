@@ -228,11 +228,14 @@ final class WriteCalls {
 
     private static Event.Result convertOutcome(CommitOutcome outcome) {
         return switch (outcome) {
-            case CommitOutcome.Committed committed -> new Event.Result(Outcome.COMMITTED, committed.position(), null);
+            case CommitOutcome.Committed committed ->
+                new Event.Result(Outcome.COMMITTED, committed.position(), committed.historyId(), null);
             case CommitOutcome.Refused refused ->
-                new Event.Result(Outcome.REFUSED, 0, refused.error().getCode().name());
+                new Event.Result(
+                        Outcome.REFUSED, 0, 0, refused.error().getCode().name());
             case CommitOutcome.Unknown unknown ->
-                new Event.Result(Outcome.UNKNOWN, 0, unknown.error().getCode().name());
+                new Event.Result(
+                        Outcome.UNKNOWN, 0, 0, unknown.error().getCode().name());
         };
     }
 }

@@ -184,9 +184,13 @@ final class ResponseChecker {
     private void checkAcknowledgement(HistoryNode node, CommitRequest commit, Arrival arrival, Response response) {
         long id = ActionRegistry.decodeId(commit.getTransactionId());
         long position = response.getPosition();
-        if (commit.hasConditionalWrite()
-                && commit.getConditionalWrite().getStepsCount() == 0
-                && history.findPosition(id, node) == 0) {
+        boolean mayBeHidden =
+                (commit.hasConditionalWrite() && commit.getConditionalWrite().getStepsCount() == 0)
+                        || (commit.hasRestoreChunk()
+                                && (!commit.getRestoreChunk().getIsLast()
+                                        || commit.getRestoreChunk().getRestoreId()
+                                                == node.state.getLastRestore().getRestoreId()));
+        if (mayBeHidden && history.findPosition(id, node) == 0) {
             checkCurrent(node, commitFloors.getOrDefault(id, arrival.floor), "commit " + id);
             requireTrue(
                     history.hasHiddenRecord(id, node),

@@ -73,7 +73,7 @@ class HistoryCheckerTest {
                 WriteForm.APPEND,
                 SECOND,
                 true,
-                new Event.Result(Outcome.COMMITTED, 3, null),
+                new Event.Result(Outcome.COMMITTED, 3, 3, null),
                 2,
                 null));
         assertThat(checkWithFinalList(FIRST, SECOND)).contains(Guarantee.EXACTLY_ONCE);
@@ -107,7 +107,7 @@ class HistoryCheckerTest {
                 WriteForm.BASE_POSITION,
                 THIRD,
                 false,
-                new Event.Result(Outcome.COMMITTED, 3, null),
+                new Event.Result(Outcome.COMMITTED, 3, 3, null),
                 3,
                 1L));
         assertThat(checkWithFinalList(FIRST, SECOND, THIRD)).containsExactly(Guarantee.BASE_POSITION);
@@ -122,13 +122,15 @@ class HistoryCheckerTest {
                 WriteForm.BASE_POSITION,
                 THIRD,
                 false,
-                new Event.Result(Outcome.COMMITTED, position, null),
+                new Event.Result(Outcome.COMMITTED, position, position, null),
                 1,
                 0L));
         events.add(createRead(1, END_NANOS, ReadKind.FINAL, createState(position, THIRD), "a"));
         if (placementPosition != 0) {
             otherEvents.add(new Event.PlacementChange(
-                    createCall(1, 0), "a", new Event.Result(Outcome.COMMITTED, placementPosition, null)));
+                    createCall(1, 0),
+                    "a",
+                    new Event.Result(Outcome.COMMITTED, placementPosition, placementPosition, null)));
         }
         assertThat(checkWithFinalList(FIRST, SECOND)).isEqualTo(isValid ? Set.of() : Set.of(Guarantee.BASE_POSITION));
     }
@@ -199,8 +201,21 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void findsTwoHistoryIdsAtOnePosition() {
+        otherEvents.add(new WatchedChange(createCall(0, 30), 2, 7, 1, List.of(new ListEntry(2, SECOND))));
+        assertThat(checkWithFinalList(FIRST, SECOND)).containsExactly(Guarantee.HISTORY_ID);
+    }
+
+    @Test
+    void findsOneHistoryIdAtTwoPositions() {
+        events.add(new Event.PlacementChange(
+                createCall(0, 2 * END_NANOS), "a", new Event.Result(Outcome.COMMITTED, 3, 2, null)));
+        assertThat(checkWithFinalList(FIRST, SECOND)).containsExactly(Guarantee.HISTORY_ID);
+    }
+
+    @Test
     void findsGapInWatch() {
-        events.add(new WatchedChange(createCall(0, 30), 2, 0, List.of(new ListEntry(2, SECOND))));
+        events.add(new WatchedChange(createCall(0, 30), 2, 2, 0, List.of(new ListEntry(2, SECOND))));
         assertThat(checkWithFinalList(FIRST, SECOND)).containsExactly(Guarantee.WATCH);
     }
 
@@ -295,7 +310,7 @@ class HistoryCheckerTest {
                 WriteForm.APPEND,
                 token,
                 false,
-                new Event.Result(Outcome.COMMITTED, index, null),
+                new Event.Result(Outcome.COMMITTED, index, index, null),
                 index,
                 null);
     }
@@ -306,7 +321,7 @@ class HistoryCheckerTest {
                 WriteForm.APPEND,
                 token,
                 false,
-                new Event.Result(outcome, 0, "UNAVAILABLE"),
+                new Event.Result(outcome, 0, 0, "UNAVAILABLE"),
                 0,
                 null);
     }

@@ -118,3 +118,14 @@ The checker now permits the loss again when a source adopts the eviction, down t
 - A forced node whose majority is down, and not empty, waits for it, and so do the peers that it skipped. Withdrawing is unsafe then: that majority may have chosen the eviction, and both sides would be rebuilt.
 - If a lost map has taken shards from all voters of another shard, all of them set their data aside, and that shard has no survivor.
 - A rollback can repeat a ballot, since incarnations are counted. Only the history ids tell its entries apart.
+
+### Failing seeds
+
+With `-Dkopra.lossProbability=1`, none of the 1,500 seeds from 710,001 failed before shards moved through learners. Three of the 3,000 from 720,001 failed after that,
+with "Change reset tokens at select-map, ..." applied directly to 830ac85a. None has been traced.
+
+| Seed | Violation |
+|---|---|
+| 720349 | `membership convergence`: a learner or a backfill never ends |
+| 720768 | `retention`: one voter holds rows of g19 at stable position 3 |
+| 722884 | `change list`: member 3 is not told of position 13 of g2 |

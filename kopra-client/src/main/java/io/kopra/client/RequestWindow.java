@@ -33,6 +33,7 @@ final class RequestWindow {
     /** The same fraction if the node has answered nothing for {@link #MAX_ANSWER_GAP_NANOS}. */
     private static final double MIN_UNANSWERED_FRACTION_PER_TICK = 0.75;
 
+    private static final int MAX_TICKS_PER_DECREASE = 8;
     private static final long MAX_ANSWER_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Precedes the doubling if the node kept answering. The limit is then near its capacity, and twice that would be refused. */
@@ -202,6 +203,8 @@ final class RequestWindow {
     }
 
     private void lowerLimit(long nowNanos) {
+        // A saturated node refuses in rare batches, each of which stands for the ticks since the previous one.
+        long tickCount = isLimited() ? Math.max(1, Math.min((nowNanos - lastRefusalNanos) / TICK_NANOS, MAX_TICKS_PER_DECREASE)) : 1;
         if (!isLimited()) {
             backlog = new Backlog(nowNanos);
             tickStartLimit = limit;
@@ -211,7 +214,7 @@ final class RequestWindow {
             wasNodeStalled = nowNanos - lastAnswerNanos >= MAX_ANSWER_GAP_NANOS;
             double minFraction = wasNodeStalled ? MIN_UNANSWERED_FRACTION_PER_TICK : MIN_FRACTION_PER_TICK;
             tickMinLimit =
-                    Math.max(MIN_LIMIT, minFraction * Math.min(Math.min(limit, tickStartLimit), maxOutstandingCount));
+                    Math.max(MIN_LIMIT, Math.pow(minFraction, (double) tickCount) * Math.min(Math.min(limit, tickStartLimit), maxOutstandingCount));
         }
         limit = Math.max(tickMinLimit, Math.min(limit, 2.0 * maxOutstandingCount) - 1);
         lastRefusalNanos = nowNanos;

@@ -15,6 +15,10 @@ final class DispatchBudget {
     private static final int MIN_LISTINGS = 2;
 
     private static final int MIN_WINDOW_DELIVERIES = 64;
+    
+    /** The minimum after another node's refusals. Its slow deliveries must leave slots for those to the remaining nodes. */
+    private static final int MIN_REMOTE_WINDOW_DELIVERIES = 1_024;
+
     private static final int INITIAL_WINDOW_DELIVERIES = 4_096;
     private static final double WINDOW_GROWTH_PER_RESPONSE = 0.125;
 
@@ -61,7 +65,8 @@ final class DispatchBudget {
         deliveryCount--;
         OverloadScope scope = response.getError().getOverloadScope();
         if (scope == OverloadScope.OVERLOAD_SCOPE_NODE || scope == OverloadScope.OVERLOAD_SCOPE_REMOTE_NODE) {
-            windowDeliveries = Math.max(MIN_WINDOW_DELIVERIES, Math.min(windowDeliveries - 1, deliveryCount));
+            double minWindow = scope == OverloadScope.OVERLOAD_SCOPE_NODE ? MIN_WINDOW_DELIVERIES : Math.min(windowDeliveries, MIN_REMOTE_WINDOW_DELIVERIES);
+            windowDeliveries = Math.max(minWindow, Math.min(windowDeliveries - 1, deliveryCount));
         } else if (windowDeliveries < Math.max(INITIAL_WINDOW_DELIVERIES, 2 * deliveryCount)) {
             windowDeliveries += WINDOW_GROWTH_PER_RESPONSE;
         }

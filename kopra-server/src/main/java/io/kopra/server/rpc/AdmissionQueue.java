@@ -39,6 +39,9 @@ public final class AdmissionQueue implements Admission {
     /** While both wait, deliveries get a third of what one certificate gets. */
     private static final int DELIVERY_COST_FACTOR = 3;
 
+    /** No client waits for a delivery, and a refused one is retried. This is below the timeout of its forward. */
+    private static final long MAX_DELIVERY_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
+
     private static final long BACKLOG_WAIT_NANOS = Duration.ofMillis(100).toNanos();
 
     /** Long waits are a backlog once they have lasted this long. Those after a short pause of the node end sooner. */
@@ -108,7 +111,11 @@ public final class AdmissionQueue implements Admission {
                 0,
                 /* isLive= */ true,
                 System.nanoTime(),
-                (_, isAdmitted) -> (isAdmitted || call.getRequest().hasWatch() ? onAdmitted : onRefused).run());
+                (waitNanos, isAdmitted) -> (isAdmitted || toleratesWait(call, waitNanos) ? onAdmitted : onRefused).run());
+    }
+
+    private static boolean toleratesWait(Call call, long waitNanos) {
+        return call.getRequest().hasWatch() || (call.hasDelivery() && waitNanos < MAX_DELIVERY_WAIT_NANOS);
     }
 
     /** Queues {@code batch}, which has waited since {@code arrivalNanos}. Without a backlog, the loop runs its own small ones at once. */

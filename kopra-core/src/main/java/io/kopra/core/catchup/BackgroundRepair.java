@@ -1,5 +1,6 @@
 package io.kopra.core.catchup;
 
+import io.kopra.core.proto.Ballot;
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
@@ -31,6 +32,9 @@ import java.util.function.Consumer;
 public final class BackgroundRepair {
     /** Bounds the pause of one step. After a stream most changes need no repair, so the pacer hardly limits them. */
     private static final int MAX_CHANGES_PER_STEP = 640;
+
+    /** While a peer is saturated, deferrable work runs for a group in one of so many passes over the index, on average. */
+    private static final int SATURATED_PASSES_PER_VISIT = 32;
 
     private static final class Repair {
         final WorkKind kind;
@@ -186,7 +190,8 @@ public final class BackgroundRepair {
         pacer.getRate().recordStep(startNanos, runtime.getNowNanos(), !pacer.hasBackgroundCredit());
         isBusy |= !pacer.hasBackgroundCredit();
         if (isBusy) {
-            pacer.getRate().recordPressure(stream.computePressure(liveLatency.pollPressure()));
+            pacer.getRate().recordPressure(Math.max(stream.getLoadPressure(), liveLatency.pollPressure()));
+            pacer.getRate().setBehindSchedule(stream.isBehindSchedule());
         }
         isStepScheduled = hasMore || isBusy || backlog.hasWaitingChange();
         if (isStepScheduled) {
@@ -281,13 +286,25 @@ public final class BackgroundRepair {
         if (!hasWork) {
             return false;
         }
-        if (kind == WorkKind.BEHIND || kind == WorkKind.TAIL) {
+        if (stream.getLoadPressure() > 1 && isDeferrable(kind, replica) && runtime.environment().random().nextInt(SATURATED_PASSES_PER_VISIT) != 0) {
+            tailCount += kind == WorkKind.TAIL ? 1 : 0;
+        } else if (kind == WorkKind.BEHIND || kind == WorkKind.TAIL) {
             startRepair(kind, replica);
 
         } else {
             Objects.requireNonNull(handlers.get(kind)).accept(replica);
         }
         return true;
+    }
+
+    /** Under saturation, tails and outboxes become overdue by the thousand although their leaders are working on them. */
+    private boolean isDeferrable(WorkKind kind, Replica replica) {
+        if (kind != WorkKind.TAIL && kind != WorkKind.OUTBOX) {
+            return kind == WorkKind.RETAINED || kind == WorkKind.NON_PREFERRED_LEADER;
+        }
+        Ballot ballot = replica.getPromisedBallot();
+        Peer leader = topology.findPeer(ballot.getMemberId());
+        return leader != null && !leader.isSuspected() && !localVoter.terms().isFenced(replica.getShard(), ballot);
     }
 
     private void startRepair(WorkKind kind, Replica replica) {

@@ -61,7 +61,7 @@ final class CatchUpLoad {
         return 1 + (cpuPercent - TARGET_CPU_PERCENT) / CPU_PERCENT_PER_PRESSURE;
     }
 
-    boolean isAnyPeerOverloaded() {
+    private boolean isAnyPeerOverloaded() {
         return streamReports().anyMatch(LoadReport::getIsOverloaded);
     }
 

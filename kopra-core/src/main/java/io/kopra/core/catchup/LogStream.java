@@ -118,6 +118,7 @@ public final class LogStream {
     private long startNanos;
     private long caughtUpNanos;
     private long nextActivationNanos;
+    private double loadPressure;
     private boolean isBehindSchedule;
     private boolean isSecondPass;
     private long streamedGroupCount;
@@ -173,6 +174,7 @@ public final class LogStream {
             caughtUpNanos = runtime.getNowNanos();
         }
         load.sampleInboundLag();
+        loadPressure = load.computePressure();
         if (load.needsStandby()) {
             standby.startStandby();
         }
@@ -204,9 +206,13 @@ public final class LogStream {
         return load.isBehindLiveLanes();
     }
 
-    /** Adds the peers' load to {@code latencyPressure}. A stream that is behind its schedule yields only to an overload. */
-    double computePressure(double latencyPressure) {
-        return isBehindSchedule && !load.isAnyPeerOverloaded() ? 0 : Math.max(latencyPressure, load.computePressure());
+    /** Returns {@link CatchUpLoad#computePressure} at the last tick. */
+    double getLoadPressure() {
+        return loadPressure;
+    }
+
+    boolean isBehindSchedule() {
+        return isBehindSchedule;
     }
 
     /** Requests as many pages as the pacer and the window allow. */

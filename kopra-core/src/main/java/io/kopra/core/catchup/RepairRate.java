@@ -51,6 +51,7 @@ final class RepairRate {
 
     private double stepCost = MIN_STEP_COST;
     private double pressure;
+    private boolean isBehindSchedule;
 
     // Of the current period.
     private long periodEndNanos;
@@ -81,7 +82,12 @@ final class RepairRate {
         recordDelay(delayNanos / PAGE_DELAY_RATIO);
     }
 
-    /** Reports {@link LogStream#computePressure}. */
+    /** A stream that is behind its schedule yields only to its own node, because the standby may be what overloads the others. */
+    void setBehindSchedule(boolean isBehindSchedule) {
+        this.isBehindSchedule = isBehindSchedule;
+    }
+
+    /** Reports the higher of {@link LiveLatency#pollPressure} and {@link CatchUpLoad#computePressure}. */
     void recordPressure(double livePressure) {
         pressure = livePressure;
     }
@@ -101,8 +107,8 @@ final class RepairRate {
         boolean isDelayed =
                 delayCount > 0 && delayLimit.recordValue((double) totalDelayNanos / delayCount, isRateLow()) > 1;
         boolean mustDecrease =
-                !hasReachedLimit || isDelayed || isStoreBehind || totalStepNanos > MAX_LOOP_FRACTION * periodNanos;
-        double factor = mustDecrease ? DECREASE_FACTOR : Math.max(DECREASE_FACTOR, 1 + MAX_INCREASE * (1 - pressure));
+                !hasReachedLimit || (isDelayed && !isBehindSchedule) || isStoreBehind || totalStepNanos > MAX_LOOP_FRACTION * periodNanos;
+        double factor = mustDecrease ? DECREASE_FACTOR : Math.max(DECREASE_FACTOR, 1 + MAX_INCREASE * (isBehindSchedule ? 1 : 1 - pressure));
         stepCost = Math.clamp(stepCost * factor, MIN_STEP_COST, MAX_STEP_COST);
         periodEndNanos = endNanos + periodNanos;
         totalDelayNanos = 0;

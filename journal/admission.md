@@ -51,7 +51,18 @@ I had expected the clients' retries and the half window of deliveries. Neither s
 | Forward windows; shares of the write window | 7,000 | 392; 530 | 59 | 2 s |
 
 **The queue alone did not help.** The other nodes went on forwarding up to 2,600 calls a second each, and reading and refusing those took b1's whole loop. A refusal must reach the source.
-The standby did not start in the last two runs, so only the simulator has exercised it. In both, b1 was near its capacity at 7,000, and single seconds after the surge still had failures.
+In the last two runs, b1 was near its capacity at 7,000, and single seconds after the surge still had failures.
+
+These runs had 5,500 a second outside the surge. The first four alternated. The new builds also shed blocks to c, so admission has only part of the credit.
+
+| | Failures a second, 27 to 30 s after the surge | Failures end, after the surge | Oldest message | b1 went on standby |
+|---|---|---|---|---|
+| 0.5.0 | 686; 2,255 | Not within 30 s | 47; 47 s | |
+| The design above | 0; 0 | Within 3; 12 s | 16; 21 s | No; yes |
+| With the two fixes below | 0; 0 | Within 6; 6 s | 2; 8 s | No; yes |
+
+- One window covered a node's deliveries to all others. b1's refusals shrank it to 64, and the slow deliveries to b1 then filled it. Another node's refusals now leave 1,024, and a delivery may wait 2 s for admission.
+- A saturated node refuses in rare batches, and a client's window shrank only in ticks with a refusal: b1 refused 15,000 requests a second and served 400. The decrease now follows the elapsed time.
 
 ## The client's windows
 
@@ -62,6 +73,16 @@ Five healthy nodes shared two cores. The rate was 7,000 a second, with a surge o
 | A tick of 50 ms lowers the limit by up to 25%, and it doubles after 0.5 s without a refusal | 49,000 | 34,900; 3,960 | 49% | 2 s | 1.4 s |
 | By up to 7%, with slower growth; both sides remember an overload for 3 s | 63,000 | 31,600; 3,630 | 71% | 3 s | 2.2 s |
 | A node's three windows share that state; its age counts from the first refusal | 63,000 | 27,700; 3,610 | 80% | 2 s | 1.2 s |
+
+A later pair of runs at 63,000 compared the final windows with 0.5.0. Offered 21,000, the same build had served 15,900 with 2,950 commits, which bounds the capacity.
+
+| | Goodput; commits | Oldest message |
+|---|---|---|
+| 0.5.0 | 50,600; 2,460 | 18 s |
+| Final | 25,500; 3,200 | 1.1 s |
+
+**0.5.0 answers twice as many requests in this surge.** With shared cores its write window refused the writes, and cheap reads took their time. The final run had 74% of its failures within 1 s, and its last ones 2 to 4 s
+after the surge. It had not regained its earlier share in budget for three seconds in a row when it ended, 8 s after the surge.
 
 The first version oscillated. A refusal arrives 250 ms after its request, so five ticks reacted to the same excess. The queue then ran empty, both sides took the next wave for a new burst, and
 requests waited for 1 to 4 s throughout.
@@ -81,6 +102,8 @@ Three nodes had one core each. `mail` ran at 1,500 a second, which alone is 99.7
 |---|---|---|
 | Fair queue | 53 to 70%; 0 to 8% | 7,300 to 12,800 |
 | **The job also yields** | 98.6 to 100%; 91 to 100% | 2,300 to 2,900 |
+
+A later build, with 128 requests in each event instead of 16 writes, had 91% in its first measured second and 98.5 to 100% in the others. These are samples of every third second.
 
 Fair shares prevent failures, but not delay. A saturated loop has iterations of 10 ms, and a write passes six. Only idle time helps, and it costs the job three quarters of its rate.
 

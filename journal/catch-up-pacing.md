@@ -29,11 +29,27 @@ In a profile of the first run, applying pages took 5% of c's event loop. **The s
 | Rule | Reason |
 |---|---|
 | The rate falls while a peer is overloaded or its loop is above 85%, or late writes have risen | A catch-up uses what live traffic leaves |
-| A stream that is behind its schedule ignores all but an overload. The schedule is twice the outage, from 30 to 200 s | It must finish. This replaces a fixed floor of 35,000 groups a second |
+| A stream that is behind its schedule yields only to its own store and lanes. The schedule is twice the outage, from 30 to 200 s | It must finish. This replaces a fixed floor of 35,000 groups a second |
 | Shards return early only while no node is late, and a quarter in each tick | The repairs on demand stop the steps if they add load |
 | After 4,096 groups, the stream makes a second pass | It costs a scan of the index, against about ten messages for each single repair |
 
 The four were not measured one by one.
+
+## At 200,000 a second
+
+Three alternating runs on 32 cores cut site c off for 43 s, with 600,000 groups. The candidate had the first version of this pacing and of [admission](admission.md), and also the first handovers of blocks under load.
+
+| | Before | Candidate |
+|---|---|---|
+| Failed | 0.67; 0.41; 0.30 million | 0.81; 1.07; 1.46 million |
+| Fetches a second in one run, from 13 s after the cut | 260 to 940 | 4,400 to 17,700 |
+| Streamed groups a second | 1,300 to 2,900 | 900 to 1,400 |
+
+**The candidate was worse, and no catch-up ended.** The handovers filled every loop. Two changes here followed, from reading the code; that run did not count fetches by cause.
+
+- The schedule had yielded to an overloaded peer. But the successor is overloaded because of the standby, so the stream stayed at its lowest rate. The schedule now holds regardless.
+- An outbox lives for a commit, a delivery, 500 ms and a cleanup. With 200 ms of queueing it is overdue at every follower, which then asks the leader twice a second, and so is a tail. Those scans had
+  no pacing below 32,000 groups a second. While a peer is saturated, they now skip 31 of 32 visits to a group whose leader is live, and as many background elections and queries about retention.
 
 ## The strict share cannot reach 90%
 

@@ -204,7 +204,9 @@ final class RequestWindow {
 
     private void lowerLimit(long nowNanos) {
         // A saturated node refuses in rare batches, each of which stands for the ticks since the previous one.
-        long tickCount = isLimited() ? Math.max(1, Math.min((nowNanos - lastRefusalNanos) / TICK_NANOS, MAX_TICKS_PER_DECREASE)) : 1;
+        long tickCount = isLimited()
+                ? Math.max(1, Math.min((nowNanos - lastRefusalNanos) / TICK_NANOS, MAX_TICKS_PER_DECREASE))
+                : 1;
         if (!isLimited()) {
             backlog = new Backlog(nowNanos);
             tickStartLimit = limit;
@@ -213,8 +215,10 @@ final class RequestWindow {
         if (tickRefusalCount++ == 0) {
             wasNodeStalled = nowNanos - lastAnswerNanos >= MAX_ANSWER_GAP_NANOS;
             double minFraction = wasNodeStalled ? MIN_UNANSWERED_FRACTION_PER_TICK : MIN_FRACTION_PER_TICK;
-            tickMinLimit =
-                    Math.max(MIN_LIMIT, Math.pow(minFraction, (double) tickCount) * Math.min(Math.min(limit, tickStartLimit), maxOutstandingCount));
+            tickMinLimit = Math.max(
+                    MIN_LIMIT,
+                    Math.pow(minFraction, (double) tickCount)
+                            * Math.min(Math.min(limit, tickStartLimit), maxOutstandingCount));
         }
         limit = Math.max(tickMinLimit, Math.min(limit, 2.0 * maxOutstandingCount) - 1);
         lastRefusalNanos = nowNanos;

@@ -1,11 +1,11 @@
 package io.kopra.core.catchup;
 
-import io.kopra.core.proto.Ballot;
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.BacklogReader;
+import io.kopra.core.proto.Ballot;
 import io.kopra.core.replica.ActiveGroups;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.LocalVoter;
@@ -286,7 +286,9 @@ public final class BackgroundRepair {
         if (!hasWork) {
             return false;
         }
-        if (stream.getLoadPressure() > 1 && isDeferrable(kind, replica) && runtime.environment().random().nextInt(SATURATED_PASSES_PER_VISIT) != 0) {
+        if (stream.getLoadPressure() > 1
+                && isDeferrable(kind, replica)
+                && runtime.environment().random().nextInt(SATURATED_PASSES_PER_VISIT) != 0) {
             tailCount += kind == WorkKind.TAIL ? 1 : 0;
         } else if (kind == WorkKind.BEHIND || kind == WorkKind.TAIL) {
             startRepair(kind, replica);

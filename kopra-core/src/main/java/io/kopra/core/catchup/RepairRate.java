@@ -106,9 +106,13 @@ final class RepairRate {
         }
         boolean isDelayed =
                 delayCount > 0 && delayLimit.recordValue((double) totalDelayNanos / delayCount, isRateLow()) > 1;
-        boolean mustDecrease =
-                !hasReachedLimit || (isDelayed && !isBehindSchedule) || isStoreBehind || totalStepNanos > MAX_LOOP_FRACTION * periodNanos;
-        double factor = mustDecrease ? DECREASE_FACTOR : Math.max(DECREASE_FACTOR, 1 + MAX_INCREASE * (isBehindSchedule ? 1 : 1 - pressure));
+        boolean mustDecrease = !hasReachedLimit
+                || (isDelayed && !isBehindSchedule)
+                || isStoreBehind
+                || totalStepNanos > MAX_LOOP_FRACTION * periodNanos;
+        double factor = mustDecrease
+                ? DECREASE_FACTOR
+                : Math.max(DECREASE_FACTOR, 1 + MAX_INCREASE * (isBehindSchedule ? 1 : 1 - pressure));
         stepCost = Math.clamp(stepCost * factor, MIN_STEP_COST, MAX_STEP_COST);
         periodEndNanos = endNanos + periodNanos;
         totalDelayNanos = 0;

@@ -15,7 +15,7 @@ final class DispatchBudget {
     private static final int MIN_LISTINGS = 2;
 
     private static final int MIN_WINDOW_DELIVERIES = 64;
-    
+
     /** The minimum after another node's refusals. Its slow deliveries must leave slots for those to the remaining nodes. */
     private static final int MIN_REMOTE_WINDOW_DELIVERIES = 1_024;
 
@@ -65,7 +65,9 @@ final class DispatchBudget {
         deliveryCount--;
         OverloadScope scope = response.getError().getOverloadScope();
         if (scope == OverloadScope.OVERLOAD_SCOPE_NODE || scope == OverloadScope.OVERLOAD_SCOPE_REMOTE_NODE) {
-            double minWindow = scope == OverloadScope.OVERLOAD_SCOPE_NODE ? MIN_WINDOW_DELIVERIES : Math.min(windowDeliveries, MIN_REMOTE_WINDOW_DELIVERIES);
+            double minWindow = scope == OverloadScope.OVERLOAD_SCOPE_NODE
+                    ? MIN_WINDOW_DELIVERIES
+                    : Math.min(windowDeliveries, MIN_REMOTE_WINDOW_DELIVERIES);
             windowDeliveries = Math.max(minWindow, Math.min(windowDeliveries - 1, deliveryCount));
         } else if (windowDeliveries < Math.max(INITIAL_WINDOW_DELIVERIES, 2 * deliveryCount)) {
             windowDeliveries += WINDOW_GROWTH_PER_RESPONSE;

@@ -111,7 +111,8 @@ public final class AdmissionQueue implements Admission {
                 0,
                 /* isLive= */ true,
                 System.nanoTime(),
-                (waitNanos, isAdmitted) -> (isAdmitted || toleratesWait(call, waitNanos) ? onAdmitted : onRefused).run());
+                (waitNanos, isAdmitted) ->
+                        (isAdmitted || toleratesWait(call, waitNanos) ? onAdmitted : onRefused).run());
     }
 
     private static boolean toleratesWait(Call call, long waitNanos) {

@@ -35,6 +35,10 @@ final class DiskSpaceMonitor {
         return Math.min(reserveBytes / 8, MAX_DELETE_MARGIN_BYTES);
     }
 
+    long getBytesAboveReserve() {
+        return Math.max(0, freeBytes - reserveBytes);
+    }
+
     long getFreeBytes() {
         return freeBytes;
     }

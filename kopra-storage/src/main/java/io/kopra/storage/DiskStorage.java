@@ -1,5 +1,6 @@
 package io.kopra.storage;
 
+import io.kopra.storage.groupstore.StoreStatistics;
 import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreSnapshot;
@@ -207,6 +208,17 @@ public final class DiskStorage implements Storage, Closeable {
     @Override
     public boolean isDiskFull() {
         return diskSpace.isDiskFull();
+    }
+
+    @Override
+    public long getStoredBytes() {
+        StoreStatistics statistics = store.groups().readStatistics();
+        return Math.max(0, statistics.tableFileBytes() - statistics.pendingCompactionBytes());
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return diskSpace.getBytesAboveReserve();
     }
 
     @Override

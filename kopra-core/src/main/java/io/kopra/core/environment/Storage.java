@@ -42,6 +42,16 @@ public interface Storage {
     /** Returns whether free disk space is below the reserve that deletes, compaction and recovery need. */
     boolean isDiskFull();
 
+    /** Returns the size of the store's files, without their garbage. */
+    default long getStoredBytes() {
+        return 0;
+    }
+
+    /** Returns by how much the store can grow before {@link #isDiskFull}. */
+    default long getFreeBytes() {
+        return 0;
+    }
+
     /** Returns how many more bytes of rows a full disk can store, and still free space and restart. It may be negative. */
     default long getSpareBytes() {
         return Long.MAX_VALUE;

@@ -29,6 +29,7 @@ final class MapEditor {
     private final List<String> removedAddresses;
     private int lastMemberId;
     private int recoveryMemberId;
+    private boolean hasBlockLayout;
 
     MapEditor(ShardMap original) {
         this(original, original.getVersion() + 1);
@@ -42,6 +43,7 @@ final class MapEditor {
         removedAddresses = new ArrayList<>(original.getRemovedAddressesList());
         lastMemberId = original.getLastMemberId();
         recoveryMemberId = original.getRecoveryMemberId();
+        hasBlockLayout = original.getHasBlockLayout();
     }
 
     List<Member> listMembers() {
@@ -238,6 +240,10 @@ final class MapEditor {
         shards.set(index, (isReset ? shard.setResetToken(token) : shard).build());
     }
 
+    void markBlockLayout() {
+        hasBlockLayout = true;
+    }
+
     void setRecoveryMemberId(int memberId) {
         recoveryMemberId = memberId;
     }
@@ -275,6 +281,7 @@ final class MapEditor {
                 .clearRemovedAddresses()
                 .addAllRemovedAddresses(removedAddresses)
                 .setLastMemberId(lastMemberId)
+                .setHasBlockLayout(hasBlockLayout)
                 .setRecoveryMemberId(recoveryMemberId);
         return edited.build().equals(original)
                 ? original

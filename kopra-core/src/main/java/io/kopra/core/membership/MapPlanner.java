@@ -1,5 +1,9 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.model.TargetShards;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.BitSet;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
@@ -18,15 +22,6 @@ import java.util.stream.IntStream;
 
 /** Computes the controller's next shard map from the current one and what it has observed. It performs no I/O. */
 final class MapPlanner {
-    /** A shard tolerates one failure less while it moves, so planned moves take at most this share of a site at a time. */
-    private static final int MOVING_SHARD_DIVISOR = 16;
-
-    /** A site's requests to a moving shard go to other sites, so they also take only this share of one node's shards. */
-    private static final int NODE_SHARE_DIVISOR = 32;
-
-    /** Enough to keep several nodes of a large site busy. */
-    private static final int MIN_MOVING_SHARDS = 16;
-
     private final ShardMap shardMap;
     private final Observations observations;
     private final MapEditor editor;
@@ -55,11 +50,13 @@ final class MapPlanner {
         planner.admitNodes();
         planner.vacateAbandonedMembers();
         planner.renewEpochs();
+        planner.convertToBlockLayout();
         for (int site = 0; site < shardMap.getSitesCount(); site++) {
             planner.updateAbsences(site);
-            planner.moveShards(site, planner.assignRanges(site));
+            planner.moveShards(site, planner.assignTargets(site));
         }
         planner.removeDrainedMembers();
+        planner.mergeEpochs();
         return planner.editor.buildMap();
     }
 
@@ -226,7 +223,7 @@ final class MapPlanner {
         for (Member member : members) {
             if (member.getState() == MemberState.ABSENT && observations.isLive(member.getMemberId())) {
                 editor.updateMember(member.toBuilder().setState(MemberState.ACTIVE));
-            } else if (isRangeOwner(member)
+            } else if (isOwner(member)
                     && hasSubstitute
                     && observations.deadIds().contains(member.getMemberId())) {
                 editor.updateMember(member.toBuilder().setState(MemberState.ABSENT));
@@ -234,46 +231,99 @@ final class MapPlanner {
         }
     }
 
-    /** An invited node gets a range only when it is admitted, unless it has inherited one. */
-    static boolean isRangeOwner(Member member) {
+    /** An invited node gets target shards only when it is admitted, unless it has inherited them. */
+    static boolean isOwner(Member member) {
         return member.getState() == MemberState.ACTIVE
                 || (member.getState() == MemberState.INVITED && member.getShardCount() > 0);
     }
 
-    /** Returns the members of the site that have a range. */
-    private List<Member> assignRanges(int site) {
+    /** Spreads the contiguous ranges of an earlier data format, once no other move is pending and every member answers. */
+    private void convertToBlockLayout() {
+        List<Member> members = editor.listMembers();
+        if (shardMap.getHasBlockLayout()
+                || shardMap.getSitesCount() == 1
+                || !members.stream().allMatch(member -> observations.canJoin(member.getMemberId()))
+                || ShardMaps.countPendingMoves(editor.buildMap()) > 0) {
+            return;
+        }
+        BlockLayout.assignShards(
+                        members.stream().filter(MapPlanner::isOwner).toList(), shardMap.getShardsCount())
+                .forEach(owner -> editor.updateMember(owner.toBuilder()));
+        editor.markBlockLayout();
+    }
+
+    /** Returns the members of the site that are to store its shards. */
+    private List<Member> assignTargets(int site) {
         List<Member> members = listMembers(site);
-        List<Member> owners = RangePlanner.assignRanges(
-                members.stream().filter(MapPlanner::isRangeOwner).toList(), shardMap.getShardsCount());
-        members.forEach(member ->
-                editor.updateMember(member.toBuilder().clearFirstShard().clearShardCount()));
+        List<Member> owners = BlockBalancer.balanceSite(
+                members.stream().filter(MapPlanner::isOwner).toList(),
+                editor.listMembers().stream()
+                        .filter(member -> member.getSite() != site)
+                        .toList(),
+                shardMap.getShardsCount(),
+                index -> ShardRecords.getSourceId(editor.getShard(index), site));
+        members.stream()
+                .filter(member -> !isOwner(member))
+                .forEach(member -> editor.updateMember(TargetShards.setShards(member.toBuilder(), new BitSet())));
         owners.forEach(owner -> editor.updateMember(owner.toBuilder()));
         return owners;
     }
 
     private void moveShards(int site, List<Member> owners) {
-        long movingCount = IntStream.range(0, shardMap.getShardsCount())
-                .filter(index -> moves.isMoving(index, site))
-                .count();
-        int maxMovingCount = Math.min(
-                Math.ceilDiv(shardMap.getShardsCount(), MOVING_SHARD_DIVISOR),
-                Math.max(
-                        MIN_MOVING_SHARDS,
-                        shardMap.getShardsCount() / Math.max(1, owners.size()) / NODE_SHARE_DIVISOR));
+        MoveLimits limits = new MoveLimits(observations);
+        Map<Integer, Member> ownersByShard = new LinkedHashMap<>();
         for (Member owner : owners) {
             if (owner.getIsAbandoned()) {
                 // A copy would continue from the abandoned history on its disk.
                 reassignJoinsIfInCycle(owner, owners);
             }
-            for (int index = owner.getFirstShard(); index < owner.getFirstShard() + owner.getShardCount(); index++) {
-                Shard shard = editor.getShard(index);
-                int memberId = shard.getMemberIds(site);
-                int ownerId = owner.getIsAbandoned() ? chooseSubstituteId(memberId, owners) : owner.getMemberId();
-                if (moves.tryMoveShard(index, site, ownerId, movingCount < 2L * maxMovingCount)) {
-                    movingCount++;
+            TargetShards.getShards(owner).stream().forEach(index -> {
+                ownersByShard.put(index, owner);
+                limits.addHolder(ShardRecords.getSourceId(editor.getShard(index), site));
+                if (moves.isMoving(index, site)) {
+                    limits.addMove(owner);
                 }
+            });
+        }
+        // The order of the reversed bits alternates between blocks, and so between the members that send and receive.
+        int unusedBitCount = Integer.numberOfLeadingZeros(shardMap.getShardsCount());
+        for (int step = 0; step < 1 << (Integer.SIZE - unusedBitCount); step++) {
+            int index = Integer.reverse(step) >>> unusedBitCount;
+            Member owner = ownersByShard.get(index);
+            if (owner == null) {
+                continue;
+            }
+            int memberId = editor.getShard(index).getMemberIds(site);
+            int targetId = owner.getMemberId();
+            if (owner.getIsAbandoned()) {
+                targetId = chooseSubstituteId(memberId, owners);
+            } else if (memberId != targetId && !moves.isMoving(index, site) && !limits.hasDiskSpace(owner)) {
+                targetId = ShardRecords.NO_MEMBER;
+            }
+            if (moves.tryMoveShard(index, site, targetId, memberId == targetId || limits.allowsPlannedMove(owner))) {
+                limits.addMove(owner);
             }
         }
+    }
+
+    /** Once all moves have ended, gives one epoch to the shards whose records are otherwise equal, so that they share batches. */
+    private void mergeEpochs() {
+        if (ShardMaps.countPendingMoves(shardMap) == 0 || ShardMaps.countPendingMoves(editor.buildMap()) > 0) {
+            return;
+        }
+        IntStream.range(0, shardMap.getShardsCount())
+                .boxed()
+                .collect(Collectors.groupingBy(index -> ShardRecords.clearTransfers(editor.getShard(index)).toBuilder()
+                        .clearEpoch()
+                        .build()))
+                .values()
+                .stream()
+                .filter(indexes -> indexes.stream()
+                                .mapToLong(index -> editor.getShard(index).getEpoch())
+                                .distinct()
+                                .count()
+                        > 1)
+                .forEach(indexes -> indexes.forEach(editor::renewEpoch));
     }
 
     /**

@@ -324,6 +324,8 @@ public final class Membership {
         if (resync == null && !batches.isStalled()) {
             MemberReport.Builder report = MemberReport.newBuilder()
                     .setIsDiskFull(runtime.isDiskFull())
+                    .setStoredBytes(runtime.environment().storage().getStoredBytes())
+                    .setFreeBytes(runtime.environment().storage().getFreeBytes())
                     .addAllProcedureNames(topology.getProcedureNames());
             copier.fillReport(report);
             sendMessage(senderId, Lane.CONTROL, createAnswer.apply(report.build()));

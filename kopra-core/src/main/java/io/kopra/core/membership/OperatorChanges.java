@@ -1,5 +1,7 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.model.TargetShards;
+import java.util.BitSet;
 import com.google.errorprone.annotations.FormatMethod;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
@@ -97,7 +99,7 @@ final class OperatorChanges {
                 other -> other.getSite() == member.getSite()
                         && !other.equals(member)
                         && other.getState() == MemberState.ACTIVE);
-        if (successor == null && MapPlanner.isRangeOwner(member)) {
+        if (successor == null && MapPlanner.isOwner(member)) {
             throw createRefusal(
                     "Site %s has no other active node to take the shards of %s; add a node first, or replace this one",
                     shardMap.getSites(member.getSite()).getName(), nodeName);
@@ -122,12 +124,9 @@ final class OperatorChanges {
                     node.getNodeName());
         }
         requireMajorityWithout(member);
-        editor.addMember(
-                createInvitation(node).setFirstShard(member.getFirstShard()).setShardCount(member.getShardCount()));
-        editor.updateMember(member.toBuilder()
-                .setState(MemberState.LEAVING)
-                .clearFirstShard()
-                .clearShardCount());
+        editor.addMember(TargetShards.setShards(createInvitation(node), TargetShards.getShards(member)));
+        editor.updateMember(
+                TargetShards.setShards(member.toBuilder(), new BitSet()).setState(MemberState.LEAVING));
     }
 
     private void declareLost(Set<Integer> lostIds, int executorId, long token) {
@@ -146,7 +145,7 @@ final class OperatorChanges {
     static void vacateMembers(MapEditor editor, Set<Integer> lostIds) {
         for (Member member : editor.listMembers()) {
             if (lostIds.contains(member.getMemberId())) {
-                boolean isOwner = MapPlanner.isRangeOwner(member);
+                boolean isOwner = MapPlanner.isOwner(member);
                 editor.replaceLostMember(
                         member,
                         member.toBuilder()

@@ -1,5 +1,7 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.model.TargetShards;
+import java.util.Comparator;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.MembershipChange;
@@ -23,8 +25,7 @@ public final class ShardMaps {
     private ShardMaps() {}
 
     /**
-     * Returns a map with version 1 and epochs 1. The nodes of each site get equal contiguous shard ranges, so when the
-     * sites have equal node counts, a node has one peer in each other site.
+     * Returns a map with version 1 and epochs 1. {@link BlockLayout} assigns the shards.
      *
      * @param nodes the name, site index and address of each node; they get member ids 1 to n, in this order
      * @throws IllegalArgumentException if the topology is invalid
@@ -50,9 +51,18 @@ public final class ShardMaps {
             shardMap.addShards(Shard.newBuilder().setEpoch(1));
         }
         for (int site = 0; site < sites.size(); site++) {
-            assignShards(shardMap, site);
+            validateNodeCount(shardMap, site);
         }
-        return shardMap.setLastMemberId(nodes.size()).build();
+        List<Member> members = BlockLayout.assignShards(shardMap.getMembersList(), shardCount);
+        members.stream()
+                .sorted(Comparator.comparingInt(Member::getSite))
+                .forEach(member -> TargetShards.getShards(member).stream()
+                        .forEach(shard -> shardMap.getShardsBuilder(shard).addMemberIds(member.getMemberId())));
+        return shardMap.clearMembers()
+                .addAllMembers(members)
+                .setLastMemberId(nodes.size())
+                .setHasBlockLayout(true)
+                .build();
     }
 
     /** Returns whether every shard has its intended voters, so that only a failure or an operator calls for a change. */
@@ -66,13 +76,11 @@ public final class ShardMaps {
                 && MapPlanner.planMap(shardMap, Observations.NONE).equals(shardMap);
     }
 
-    /** Returns how many shard replicas do not yet vote at the member whose range contains them. */
+    /** Returns how many shard replicas do not yet vote at the member that is to store them. */
     public static long countPendingMoves(ShardMap shardMap) {
         return shardMap.getMembersList().stream()
-                .mapToLong(member -> shardMap
-                        .getShardsList()
-                        .subList(member.getFirstShard(), member.getFirstShard() + member.getShardCount())
-                        .stream()
+                .mapToLong(member -> TargetShards.getShards(member).stream()
+                        .mapToObj(shardMap::getShards)
                         .filter(shard -> ShardRecords.getVoterId(shard, member.getSite()) != member.getMemberId())
                         .count())
                 .sum();
@@ -90,7 +98,7 @@ public final class ShardMaps {
                         < ShardRecords.getMajority(systemShard);
     }
 
-    private static void assignShards(ShardMap.Builder shardMap, int site) {
+    private static void validateNodeCount(ShardMap.Builder shardMap, int site) {
         List<Member> members = shardMap.getMembersList().stream()
                 .filter(member -> member.getSite() == site)
                 .toList();
@@ -98,13 +106,6 @@ public final class ShardMaps {
         if (members.isEmpty() || members.size() > shardCount) {
             throw new IllegalArgumentException("Site %s has %d nodes; it needs from 1 to the shard count, %d"
                     .formatted(shardMap.getSites(site).getName(), members.size(), shardCount));
-        }
-        for (int shard = 0; shard < shardCount; shard++) {
-            int voterId = members.get((int) ((long) shard * members.size() / shardCount))
-                    .getMemberId();
-            shardMap.getShardsBuilder(shard).addMemberIds(voterId);
-            Member.Builder voter = shardMap.getMembersBuilder(voterId - 1);
-            voter.setFirstShard(shard - voter.getShardCount()).setShardCount(voter.getShardCount() + 1);
         }
     }
 

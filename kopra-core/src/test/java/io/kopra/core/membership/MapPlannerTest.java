@@ -32,6 +32,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the planner and the operator's changes against members that copy a shard at once. */
 class MapPlannerTest {
+    private static final int MAX_PEER_COUNT = 44;
+    private static final long SHARD_BYTES = 1_000;
+
+    private final Map<String, Integer> capacitiesInShards = new HashMap<>();
     private final Set<Integer> downIds = new HashSet<>();
     private final Set<Integer> deadIds = new HashSet<>();
     private final Map<Integer, List<Integer>> skippedIds = new HashMap<>();
@@ -161,12 +165,12 @@ class MapPlannerTest {
         addNode("new", 0);
         settleMap();
         assertEvenLoad();
-        assertThat(joinCount).isLessThanOrEqualTo(nodesPerSite < 10 ? 2048 : 6 * 4096 / nodesPerSite);
-        assertThat(countMaxPeers()).isLessThanOrEqualTo(16);
+        assertThat(joinCount).isLessThanOrEqualTo((int) (1.2 * 4096 / (nodesPerSite + 1)));
+        assertThat(countMaxPeers()).isLessThanOrEqualTo(MAX_PEER_COUNT);
     }
 
     @Test
-    void growthFromFiveToSixNodesPerSiteMovesAtMostTwiceTheNewShare() {
+    void growthFromFiveToSixNodesPerSiteMovesOnlyTheNewShare() {
         shardMap = createMap(5, 5, 4096);
 
         IntStream.range(0, 5).forEach(site -> addNode("new" + site, site));
@@ -174,8 +178,8 @@ class MapPlannerTest {
 
         assertEvenLoad();
 
-        assertThat(joinCount).isLessThanOrEqualTo(2 * 5 * 4096 / 6);
-        assertThat(countMaxPeers()).isLessThanOrEqualTo(16);
+        assertThat(joinCount).isLessThanOrEqualTo((int) (1.05 * 5 * 4096 / 6));
+        assertThat(countMaxPeers()).isLessThanOrEqualTo(MAX_PEER_COUNT);
     }
 
     @Test
@@ -194,14 +198,57 @@ class MapPlannerTest {
             }
             settleMap();
             assertEvenLoad();
-            assertThat(countMaxPeers()).isLessThanOrEqualTo(16);
+            assertThat(countMaxPeers()).isLessThanOrEqualTo(MAX_PEER_COUNT);
         }
+    }
+
+    @Test
+    void contiguousRangesAreConvertedWithoutOverfillingAMember() {
+        ShardMap expectedMap = createMap(5, 5, 500);
+        ShardMap.Builder contiguous = expectedMap.toBuilder().clearHasBlockLayout();
+        for (Member.Builder member : contiguous.getMembersBuilderList()) {
+            int firstShard = (member.getMemberId() - 1) % 5 * 100;
+            member.clearTargetBounds().setFirstShard(firstShard).setShardCount(100);
+            IntStream.range(firstShard, firstShard + 100)
+                    .forEach(index -> contiguous.getShardsBuilder(index).setMemberIds(member.getSite(), member.getMemberId()));
+        }
+        shardMap = contiguous.build();
+
+        for (int round = 0; round < 100; round++) {
+            planOnce(Map.of());
+            assertThat(shardMap.getMembersList()).allMatch(member -> countStoredShards(member) <= 115);
+        }
+
+        assertThat(shardMap.getMembersList()).isEqualTo(expectedMap.getMembersList());
+        assertThat(ShardMaps.isConverged(shardMap)).isTrue();
+        assertThat(Set.copyOf(shardMap.getShardsList())).hasSameSizeAs(Set.copyOf(expectedMap.getShardsList()));
+    }
+
+    @Test
+    void shardsWithEqualMembersShareOneEpochAfterTheirMoves() {
+        applyChange(MembershipChange.newBuilder().setDrain("a0"));
+
+        settleMap();
+
+        assertThat(shardMap.getShardsList().stream().distinct().map(Shard::getMemberIdsList))
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void memberGetsNoMoreShardsThanItsDiskHolds() {
+        capacitiesInShards.put("a1", 40);
+        downIds.add(getMember("a0").getMemberId());
+        deadIds.addAll(downIds);
+
+        IntStream.range(0, 20).forEach(_ -> planOnce(Map.of()));
+
+        assertThat(countStoredShards(getMember("a1"))).isEqualTo(40);
     }
 
     @Test
     void plannedMovesAreBoundedAndStartOnlyInIntactShards() {
         applyChange(MembershipChange.newBuilder().setDrain("a0"));
-        downIds.add(getMember("c0").getMemberId());
+        listMembers(2).forEach(member -> downIds.add(member.getMemberId()));
         planOnce(Map.of());
         assertThat(joinCount).isZero();
         downIds.clear();
@@ -415,7 +462,7 @@ class MapPlannerTest {
             long shardCount = shardMap.getShardsList().stream()
                     .filter(shard -> shard.getMemberIds(member.getSite()) == member.getMemberId())
                     .count();
-            assertThat(Math.abs(shardCount - meanCount)).isLessThanOrEqualTo(0.05 * meanCount + 0.5);
+            assertThat(Math.abs(shardCount - meanCount)).isLessThanOrEqualTo(0.15 * meanCount);
         }
     }
 
@@ -462,7 +509,7 @@ class MapPlannerTest {
             if (!downIds.contains(member.getMemberId()) && !admissionTokens.containsKey(member.getMemberId())) {
                 reports.put(
                         member.getMemberId(),
-                        MemberReport.newBuilder()
+                        createDiskReport(member)
                                 .addAllProcedureNames(
                                         member.getNodeName().startsWith("bare") ? List.of() : List.of("transfer"))
                                 .build());
@@ -492,6 +539,20 @@ class MapPlannerTest {
         joinCount += (int) shardMap.getShardsList().stream()
                 .flatMap(shard -> shard.getJoinsList().stream())
                 .filter(join -> join.getEpoch() > previousVersion)
+                .count();
+    }
+
+    private MemberReport.Builder createDiskReport(Member member) {
+        int shardCount = capacitiesInShards.isEmpty() ? 0 : countStoredShards(member);
+        int capacity = capacitiesInShards.getOrDefault(member.getNodeName(), shardMap.getShardsCount());
+        return MemberReport.newBuilder()
+                .setStoredBytes(shardCount * SHARD_BYTES)
+                .setFreeBytes((capacity - shardCount) * SHARD_BYTES);
+    }
+
+    private int countStoredShards(Member member) {
+        return (int) shardMap.getShardsList().stream()
+                .filter(shard -> ShardRecords.isStoredBy(shard, member.getSite(), member.getMemberId()))
                 .count();
     }
 

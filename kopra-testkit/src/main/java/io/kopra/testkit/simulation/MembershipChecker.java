@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.core.model.TargetShards;
 import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
 
 import io.kopra.api.proto.Member;
@@ -73,8 +74,7 @@ final class MembershipChecker {
             }
             for (int index = 0; index < shardMap.getShardsCount(); index++) {
                 boolean isInRange = member.getState() == MemberState.ACTIVE
-                        && index >= member.getFirstShard()
-                        && index < member.getFirstShard() + member.getShardCount();
+                        && TargetShards.getShards(member).get(index);
                 if (isInRange
                         != (ShardRecords.getVoterId(shardMap.getShards(index), member.getSite())
                                 == member.getMemberId())) {

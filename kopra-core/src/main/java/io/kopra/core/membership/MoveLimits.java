@@ -1,0 +1,74 @@
+package io.kopra.core.membership;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.kopra.api.proto.Member;
+import io.kopra.core.model.MemberNames;
+import io.kopra.core.proto.MemberReport;
+import java.util.Map;
+
+/** Decides whether another move may start in one site, given the shards that its members have and are getting. */
+final class MoveLimits {
+    /** Planned moves take at most this share of a site at a time. */
+    private static final int MOVING_SHARD_DIVISOR = 16;
+
+    /** Keeps a member's copy streams busy between two maps. */
+    private static final int MAX_INCOMING_SHARDS = 32;
+
+    /** While members exchange shards, each may have this fraction more than its target. */
+    private static final double MAX_EXCESS_FRACTION = 0.1;
+
+    private final Map<Integer, MemberReport> reports;
+    private final Multiset<Integer> holderIds = HashMultiset.create();
+    private final Multiset<Integer> receiverIds = HashMultiset.create();
+
+    /** The members of a node share its disk. */
+    private final Multiset<String> receivingNodeNames = HashMultiset.create();
+
+    private long meanShardBytes = -1;
+
+    MoveLimits(Observations observations) {
+        reports = observations.liveReports();
+    }
+
+    /** Call this for each shard first. */
+    void addHolder(int memberId) {
+        holderIds.add(memberId);
+    }
+
+    void addMove(Member receiver) {
+        receiverIds.add(receiver.getMemberId());
+        receivingNodeNames.add(MemberNames.getNodeName(receiver.getNodeName()));
+    }
+
+    boolean allowsPlannedMove(Member receiver) {
+        int incomingCount = receiverIds.count(receiver.getMemberId());
+        return receiverIds.size() < Math.ceilDiv(holderIds.size(), MOVING_SHARD_DIVISOR)
+                && incomingCount < MAX_INCOMING_SHARDS
+                && holderIds.count(receiver.getMemberId()) + incomingCount
+                        < receiver.getShardCount() + Math.max(1, (int) (receiver.getShardCount() * MAX_EXCESS_FRACTION));
+    }
+
+    /** Returns whether the receiver's disk can take its incoming shards and one more, each of the site's mean size. */
+    boolean hasDiskSpace(Member receiver) {
+        MemberReport report = reports.get(receiver.getMemberId());
+        long shardCount = receivingNodeNames.count(MemberNames.getNodeName(receiver.getNodeName())) + 1L;
+        return report == null || shardCount * getMeanShardBytes() <= report.getFreeBytes();
+    }
+
+    private long getMeanShardBytes() {
+        if (meanShardBytes < 0) {
+            long byteCount = 0;
+            int shardCount = 0;
+            for (Multiset.Entry<Integer> holder : holderIds.entrySet()) {
+                MemberReport report = reports.get(holder.getElement());
+                if (report != null) {
+                    byteCount += report.getStoredBytes();
+                    shardCount += holder.getCount();
+                }
+            }
+            meanShardBytes = byteCount / Math.max(1, shardCount);
+        }
+        return meanShardBytes;
+    }
+}

@@ -55,10 +55,9 @@ public final class Messenger {
         long attachedMapVersion;
         boolean isQueued;
 
-        Channel(int memberId, Lane lane, long attachedMapVersion) {
+        Channel(int memberId, Lane lane) {
             this.memberId = memberId;
             this.lane = lane;
-            this.attachedMapVersion = attachedMapVersion;
         }
     }
 
@@ -188,7 +187,7 @@ public final class Messenger {
         Map<Integer, Channel> laneChannels = Objects.requireNonNull(channels.get(lane));
         Channel channel = laneChannels.get(memberId);
         if (channel == null) {
-            channel = new Channel(memberId, lane, topology.getShardMap().getVersion());
+            channel = new Channel(memberId, lane);
             laneChannels.put(memberId, channel);
         }
         if (channel.frameBytes + channel.replicaMessages.getByteCount() + messageBytes > TARGET_FRAME_BYTES) {
@@ -238,8 +237,8 @@ public final class Messenger {
         }
         // The first frame after a change carries the new map, so that the receiver need not drop it.
         if (channel.attachedMapVersion < frame.getShardMapVersion()) {
+            getRecentMaps().attachDelta(frame, channel.attachedMapVersion);
             channel.attachedMapVersion = frame.getShardMapVersion();
-            frame.setShardMap(topology.getEncodedShardMap());
         }
         Peer relay = findRelay(channel.memberId);
         PeerRecordOrBuilder progress = topology.findPeer(channel.memberId) == null
@@ -306,11 +305,19 @@ public final class Messenger {
                         frame.getSenderAddress(), nowNanos + runtime.intervals().getTickNanos())
                 == null) {
             Frame.Builder reply = headerFactory.get();
-            if (AttachedMaps.needsMap(frame, topology.getShardMap())) {
-                reply.setShardMap(topology.getEncodedShardMap()).setIsMapActive(topology.isMapActive(nowNanos));
+            if (getRecentMaps().hasBase(frame.getShardMapBranchId(), frame.getShardMapVersion())) {
+                getRecentMaps().attachDelta(reply, frame.getShardMapVersion());
+            } else if (AttachedMaps.needsMap(frame, topology.getShardMap())) {
+                getRecentMaps().attachWholeMap(reply.setIsMapActive(topology.isMapActive(nowNanos)));
             }
             runtime.environment().network().sendFrame(frame.getSenderAddress(), Lane.CONTROL, reply.build());
         }
+    }
+
+    private RecentMaps getRecentMaps() {
+        RecentMaps maps = topology.getRecentMaps();
+        maps.removeBasesReplacedBefore(runtime.getNowNanos() - runtime.intervals().leaseNanos());
+        return maps;
     }
 
     /** Sends {@code message} at once, to a node that need not be a member. */

@@ -28,7 +28,7 @@ public final class Topology {
     private Map<Integer, Peer> peersById = new LinkedHashMap<>();
     private List<String> quarantinedProcedureNames = List.of();
     private ShardMap shardMap;
-    private ByteString encodedShardMap = ByteString.EMPTY;
+    private final RecentMaps recentMaps;
     private boolean isDiskVerified = true;
     private long mapActiveUntilNanos = Long.MIN_VALUE;
 
@@ -44,6 +44,7 @@ public final class Topology {
         this.site = site;
 
         this.procedureNames = procedureNames;
+        recentMaps = new RecentMaps(shardMap);
         adoptShardMap(shardMap, nowNanos);
     }
 
@@ -61,7 +62,7 @@ public final class Topology {
                 .getShardsList()
                 .forEach(record -> builder.addShards(distinctRecords.computeIfAbsent(record, _ -> record)));
         shardMap = builder.build();
-        encodedShardMap = shardMap.toByteString();
+        recentMaps.addMap(shardMap, nowNanos);
         membersById.clear();
         shardMap.getMembersList().forEach(member -> membersById.put(member.getMemberId(), member));
         Map<Integer, Peer> previousPeers = peersById;
@@ -127,8 +128,8 @@ public final class Topology {
         mapActiveUntilNanos = deadlineNanos;
     }
 
-    ByteString getEncodedShardMap() {
-        return encodedShardMap;
+    RecentMaps getRecentMaps() {
+        return recentMaps;
     }
 
     public int getMemberId() {

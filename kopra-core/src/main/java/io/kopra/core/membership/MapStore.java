@@ -1,5 +1,10 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.environment.Lane;
+import io.kopra.core.proto.MapNotice;
+import io.kopra.core.proto.MembershipMessage;
+import io.kopra.core.proto.NodeMessage;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.KopraException;
@@ -169,7 +174,7 @@ final class MapStore {
                 }));
     }
 
-    /** Adopts {@code committed} if it is newer, and sends it to every node: the peer graph may be disconnected. */
+    /** Adopts {@code committed} if it is newer, and sends it to every member: the peer graph may be disconnected. */
     void publishMap(ShardMap committed) {
         ShardMap previous = getShardMap();
         ShardMap shardMap = MapConflicts.selectMap(previous, committed);
@@ -177,23 +182,35 @@ final class MapStore {
             return;
         }
         // A member that adopts its removal sets its data aside, which the others need until one of them has the map.
-        boolean isRemoved = ShardRecords.findMemberById(shardMap, topology.getMemberId()) == null;
-        if (isRemoved) {
+        if (ShardRecords.findMemberById(shardMap, topology.getMemberId()) == null) {
             runtime.timers().scheduleAfter(runtime.intervals().leaseNanos(), () -> publishMap(shardMap));
-        } else {
-            host.adoptShardMap(shardMap);
+            for (List<Member> subtree : MemberTree.listSubtrees(shardMap)) {
+                messenger.sendShardMap(subtree.getFirst().getAddress(), shardMap);
+                // A node answers an older map with its own, which this member then adopts.
+                messenger.sendShardMap(subtree.getFirst().getAddress(), previous);
+            }
+            return;
         }
-        Stream.concat(previous.getMembersList().stream(), shardMap.getMembersList().stream())
-                .map(Member::getAddress)
-                .distinct()
-                .filter(address -> !address.equals(runtime.settings().address()))
-                .forEach(address -> {
-                    messenger.sendShardMap(address, shardMap);
-                    if (isRemoved) {
-                        // A node answers an older map with its own, which this member then adopts.
-                        messenger.sendShardMap(address, previous);
-                    }
-                });
+        host.adoptShardMap(shardMap);
+        previous.getMembersList().stream()
+                .filter(member -> topology.findMember(member.getMemberId()) == null)
+                .forEach(removed -> messenger.sendToAddress(removed.getAddress(), createNotice(List.of())));
+        // The subtree of a failed relay gets the map from its peers' next frames, or else with its next probes.
+        for (List<Member> subtree : MemberTree.listSubtrees(shardMap)) {
+            List<Integer> memberIds = subtree.stream()
+                    .map(Member::getMemberId)
+                    .filter(memberId -> memberId != topology.getMemberId())
+                    .toList();
+            if (!memberIds.isEmpty()) {
+                messenger.sendToMember(memberIds.getFirst(), Lane.CONTROL, createNotice(memberIds.subList(1, memberIds.size())));
+            }
+        }
+    }
+
+    static NodeMessage createNotice(List<Integer> subtreeMemberIds) {
+        return NodeMessage.newBuilder()
+                .setMembership(MembershipMessage.newBuilder().setMapNotice(MapNotice.newBuilder().addAllSubtreeMemberIds(subtreeMemberIds)))
+                .build();
     }
 
     private ShardMap getShardMap() {

@@ -1,5 +1,9 @@
 package io.kopra.core.membership;
 
+import io.kopra.api.proto.ShardMap;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.Comparator;
 import io.kopra.api.proto.Member;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
@@ -38,6 +42,12 @@ final class MemberMonitor {
 
         /** A probe has had no direct answer. */
         boolean isDirectReportPending;
+
+        /** When a direct probe was last found unanswered. */
+        long lastDirectFailureNanos = Long.MIN_VALUE;
+
+        /** Whether the last probe has had no answer within the retry interval, and none has arrived since. */
+        boolean isSilent;
 
         long admissionToken;
 
@@ -87,39 +97,84 @@ final class MemberMonitor {
         boolean hasApplicant =
                 views.values().stream().anyMatch(view -> view.admissionToken != 0 || !view.skippedIds.isEmpty());
         recordSiteOutages(nowNanos);
-        boolean hasProbed = false;
+        long intervalNanos = !isConverged || hasApplicant ? retryNanos : idleNanos;
+        Set<Integer> dueIds = new HashSet<>();
         for (Member member : topology.getShardMap().getMembersList()) {
             MemberView view = getView(member.getMemberId());
-            boolean isUrgent = !isConverged || hasApplicant || view.silentSinceNanos != Long.MAX_VALUE;
-            if (view.lastProbeNanos == 0 || nowNanos - view.lastProbeNanos >= (isUrgent ? retryNanos : idleNanos)) {
-                hasProbed = true;
+            boolean isUnanswered = view.silentSinceNanos != Long.MAX_VALUE;
+            if (view.lastProbeNanos == 0 || nowNanos - view.lastProbeNanos >= (isUnanswered ? retryNanos : intervalNanos)) {
+                dueIds.add(member.getMemberId());
+                view.isSilent = isUnanswered;
                 view.lastProbeNanos = nowNanos;
                 view.silentSinceNanos = Math.min(view.silentSinceNanos, nowNanos);
-                sender.sendMessage(
-                        member.getMemberId(),
-                        Lane.CONTROL,
-                        MembershipMessage.newBuilder().setMemberProbe(MemberProbe.getDefaultInstance()));
-                if (view.isDirectReportPending) {
-                    probeIndirectly(member.getMemberId());
-                }
-                view.isDirectReportPending = true;
+                view.lastDirectFailureNanos = view.isDirectReportPending ? nowNanos : view.lastDirectFailureNanos;
+                view.isDirectReportPending = false;
             }
         }
-        return hasProbed;
+        if (!dueIds.isEmpty()) {
+            sendProbes(dueIds, nowNanos);
+        }
+        return !dueIds.isEmpty();
     }
 
-    /** Probes through the other members of the system shard. Frames to a peer already take a relay if its link is down. */
-    private void probeIndirectly(int memberId) {
-        int ownId = topology.getMemberId();
-        if (memberId == ownId || topology.findPeer(memberId) != null) {
-            return;
+    /** Probes the relay of each subtree directly, and its other members through it. */
+    private void sendProbes(Set<Integer> dueIds, long nowNanos) {
+        List<List<Member>> subtrees = MemberTree.listSubtrees(topology.getShardMap());
+        List<Integer> relayIds = subtrees.stream().map(this::chooseRelayId).toList();
+        Map<Integer, IndirectProbe.Builder> probesByRelayId = new TreeMap<>();
+        for (int index = 0; index < subtrees.size(); index++) {
+            for (Member member : subtrees.get(index)) {
+                int memberId = member.getMemberId();
+                if (!dueIds.contains(memberId)) {
+                    continue;
+                }
+                MemberView view = getView(memberId);
+                Set<Integer> pathIds = new HashSet<>(Set.of(relayIds.get(index)));
+                if (view.isSilent || view.lastDirectFailureNanos == nowNanos) {
+                    pathIds.addAll(listAlternateRelayIds(memberId, relayIds, index));
+                }
+                if (pathIds.remove(memberId)) {
+                    view.isDirectReportPending = true;
+                    sender.sendMessage(
+                            memberId,
+                            Lane.CONTROL,
+                            MembershipMessage.newBuilder().setMemberProbe(MemberProbe.getDefaultInstance()));
+                }
+                pathIds.forEach(relayId -> probesByRelayId
+                        .computeIfAbsent(relayId, _ -> IndirectProbe.newBuilder())
+                        .addMemberIds(memberId));
+            }
         }
-        MembershipMessage.Builder message = MembershipMessage.newBuilder()
-                .setIndirectProbe(
-                        IndirectProbe.newBuilder().setControllerId(ownId).setMemberId(memberId));
-        ShardRecords.getSystemShard(topology.getShardMap()).getMemberIdsList().stream()
-                .filter(relayId -> relayId != ownId && relayId != memberId)
-                .forEach(relayId -> sender.sendMessage(relayId, Lane.CONTROL, message));
+        probesByRelayId.forEach((relayId, probe) ->
+                sender.sendMessage(relayId, Lane.CONTROL, MembershipMessage.newBuilder().setIndirectProbe(probe)));
+    }
+
+    /** Returns the answering member whose direct link has not failed for the longest time, or the first if none answers. */
+    private int chooseRelayId(List<Member> subtree) {
+        return subtree.stream()
+                .map(Member::getMemberId)
+                .filter(memberId -> !getView(memberId).isSilent)
+                .min(Comparator.comparingLong(memberId -> getView(memberId).lastDirectFailureNanos))
+                .orElse(subtree.getFirst().getMemberId());
+    }
+
+    /** Returns other paths to a member, whose link to its relay or to this node may be down. */
+    private List<Integer> listAlternateRelayIds(int memberId, List<Integer> relayIds, int subtreeIndex) {
+        ShardMap shardMap = topology.getShardMap();
+        if (relayIds.size() < shardMap.getMembersCount()) {
+            return IntStream.range(0, relayIds.size())
+                    .mapToObj(step -> relayIds.get((subtreeIndex + relayIds.size() / 2 + step) % relayIds.size()))
+                    .filter(relayId -> !getView(relayId).isSilent)
+                    .limit(1)
+                    .toList();
+        }
+        // Frames to a peer already take a relay if its link is down.
+        int ownId = topology.getMemberId();
+        return memberId == ownId || topology.findPeer(memberId) != null
+                ? List.of()
+                : ShardRecords.getSystemShard(shardMap).getMemberIdsList().stream()
+                        .filter(relayId -> relayId != ownId)
+                        .toList();
     }
 
     private void recordSiteOutages(long nowNanos) {
@@ -153,6 +208,7 @@ final class MemberMonitor {
         view.report = report;
         view.liveUntilNanos = runtime.getNowNanos() + getLiveNanos();
         view.silentSinceNanos = Long.MAX_VALUE;
+        view.isSilent = false;
         view.admissionToken = 0;
         view.epochToken = 0;
     }

@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.proto.MemberProbe;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
@@ -71,6 +72,7 @@ public final class Membership {
     private final ShardTerms terms;
     private final Controller controller;
     private final BranchFence branchFence;
+    private final ProbeRelay probeRelay;
     private final ShardCopier copier;
     private final InboundStreams streams;
     private final CopySource source;
@@ -112,6 +114,7 @@ public final class Membership {
         lastContactNanos = runtime.getNowNanos();
         MapStore store = new MapStore(runtime, topology, messenger, batches, host);
         controller = new Controller(runtime, topology, localVoter, detector, store, this::sendMessage);
+        probeRelay = new ProbeRelay(runtime, this::sendMessage);
         branchFence = new BranchFence(runtime, topology, this::sendMapNotice);
         CopyContext context = new CopyContext(
                 runtime, localVoter, batches, replicas, replicaLog, changeLog, rowFetcher, this::sendMessage);
@@ -206,11 +209,7 @@ public final class Membership {
     }
 
     private void sendMapNotice(String address) {
-        messenger.sendToAddress(
-                address,
-                NodeMessage.newBuilder()
-                        .setMembership(MembershipMessage.newBuilder().setMapNotice(MapNotice.getDefaultInstance()))
-                        .build());
+        messenger.sendToAddress(address, MapStore.createNotice(List.of()));
     }
 
     /** Called for each frame, after this node has adopted its map if it can. */
@@ -240,9 +239,14 @@ public final class Membership {
 
     public void handleMessage(Member sender, MembershipMessage message) {
         switch (message.getKindCase()) {
-            case MEMBER_PROBE -> answerProbe(sender.getMemberId(), MembershipMessage.newBuilder()::setMemberReport);
-            case INDIRECT_PROBE -> handleIndirectProbe(sender.getMemberId(), message.getIndirectProbe());
-            case MEMBER_REPORT -> controller.handleReport(sender.getMemberId(), message.getMemberReport(), true);
+            case MAP_NOTICE ->
+                message.getMapNotice().getSubtreeMemberIdsList()
+                        .forEach(memberId -> messenger.sendToMember(memberId, Lane.CONTROL, MapStore.createNotice(List.of())));
+            case MEMBER_PROBE -> answerProbe(sender.getMemberId(), message.getMemberProbe());
+            case INDIRECT_PROBE -> probeRelay.relayProbe(sender.getMemberId(), message.getIndirectProbe().getMemberIdsList());
+            case MEMBER_REPORT -> handleReport(sender.getMemberId(), message.getMemberReport());
+            case RELAYED_REPORTS -> message.getRelayedReports().getReportsMap()
+                        .forEach((memberId, report) -> controller.handleReport(memberId, report, false));
             case COPY_REQUEST -> source.handleRequest(sender, message.getCopyRequest());
             case COPY_REPLY -> handleCopyReply(sender, message.getCopyReply());
             case SUMMARY_REQUEST -> source.handleSummaryRequest(sender.getMemberId(), message.getSummaryRequest());
@@ -253,7 +257,7 @@ public final class Membership {
                 reconfigurationProposer.handleReply(sender.getMemberId(), message.getFallbackReply());
             case EPOCH_REQUEST -> controller.handleEpochRequest(message.getEpochRequest());
             case ADMISSION_REQUEST -> controller.handleAdmissionRequest(message.getAdmissionRequest());
-            case MAP_NOTICE, KIND_NOT_SET -> {}
+            case KIND_NOT_SET -> {}
         }
     }
 
@@ -304,31 +308,26 @@ public final class Membership {
         controller.changeMembership(change, onFinished);
     }
 
-    private void handleIndirectProbe(int senderId, IndirectProbe probe) {
-        int receiverId = probe.hasReport() ? probe.getControllerId() : probe.getMemberId();
-        if (receiverId != topology.getMemberId()) {
-            sendMessage(receiverId, Lane.CONTROL, MembershipMessage.newBuilder().setIndirectProbe(probe));
-        } else if (probe.hasReport()) {
-            controller.handleReport(probe.getMemberId(), probe.getReport(), false);
+    private void handleReport(int senderId, MemberReport report) {
+        if (report.getControllerId() == ShardRecords.NO_MEMBER) {
+            controller.handleReport(senderId, report, true);
         } else {
-            answerProbe(
-                    senderId,
-                    report -> MembershipMessage.newBuilder()
-                            .setIndirectProbe(probe.toBuilder().setReport(report)));
+            probeRelay.relayReport(senderId, report);
         }
     }
 
-    private void answerProbe(int senderId, Function<MemberReport, MembershipMessage.Builder> createAnswer) {
+    private void answerProbe(int senderId, MemberProbe probe) {
         lastContactNanos = runtime.getNowNanos();
         topology.setMapActiveUntil(lastContactNanos + getProbeTimeoutNanos());
         if (resync == null && !batches.isStalled()) {
             MemberReport.Builder report = MemberReport.newBuilder()
+                    .setControllerId(probe.getControllerId())
                     .setIsDiskFull(runtime.isDiskFull())
                     .setStoredBytes(runtime.environment().storage().getStoredBytes())
                     .setFreeBytes(runtime.environment().storage().getFreeBytes())
                     .addAllProcedureNames(topology.getProcedureNames());
             copier.fillReport(report);
-            sendMessage(senderId, Lane.CONTROL, createAnswer.apply(report.build()));
+            sendMessage(senderId, Lane.CONTROL, MembershipMessage.newBuilder().setMemberReport(report));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.kopra.core.wire;
 
+import io.kopra.core.proto.MapDelta;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.StoredMessages;
@@ -26,10 +27,15 @@ public final class AttachedMaps {
                 || (knownMap.getVersion() > 0 && isFromOtherBranch(frame, knownMap));
     }
 
-    /** Returns null, and decodes nothing, unless {@code frame} has a map that is newer than {@code knownMap} or from another branch. */
+    /** Returns null, and decodes nothing, unless {@code frame} has a map that is newer than {@code knownMap} or from another branch. A delta may not apply to {@code knownMap}. */
     public static @Nullable ShardMap findUnknownMap(Frame frame, ShardMap knownMap) {
-        return frame.hasShardMap() && !isFromAncestor(frame, knownMap)
+        if (!frame.hasShardMap()
+                || isFromAncestor(frame, knownMap)
+                || knownMap.getVersion() < frame.getShardMapBaseVersion()) {
+            return null;
+        }
+        return frame.getShardMapBaseVersion() == 0
                 ? StoredMessages.parseMessage(ShardMap.parser(), frame.getShardMap())
-                : null;
+                : MapDeltas.applyDelta(knownMap, StoredMessages.parseMessage(MapDelta.parser(), frame.getShardMap()));
     }
 }

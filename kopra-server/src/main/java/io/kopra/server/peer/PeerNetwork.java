@@ -1,5 +1,6 @@
 package io.kopra.server.peer;
 
+import com.google.common.collect.Maps;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.StreamHello;
@@ -31,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * Confined to the event loop, except where a method says otherwise.
  */
 public final class PeerNetwork implements Network {
-    /** A link closes when it has carried no frame for between one and two of these. */
-    private static final long IDLE_CHECK_NANOS = Duration.ofMinutes(30).toNanos();
+    /** The links to an address close when none has carried a frame for between one and two of these. A peer's never do. */
+    private static final long IDLE_CHECK_NANOS = Duration.ofMinutes(1).toNanos();
 
     private record LinkId(String address, Lane lane) {}
 
@@ -143,13 +144,18 @@ public final class PeerNetwork implements Network {
         links.clear();
     }
 
-    /** Closes the links that have carried no frame since the previous call. */
+    /** Closes the links to the addresses that have been sent no frame since the previous call. */
     void closeIdleLinks() {
         lastIdleCheckNanos = System.nanoTime();
-        links.values().stream()
-                .filter(link -> !recentlyUsedLinks.contains(link))
-                .forEach(PeerLink::requestClose);
-        links.values().retainAll(recentlyUsedLinks);
+        Set<String> usedAddresses = new HashSet<>();
+        links.forEach((id, link) -> {
+            if (recentlyUsedLinks.contains(link) || link.countQueuedBytes() > 0) {
+                usedAddresses.add(id.address());
+            }
+        });
+        Map<LinkId, PeerLink> idleLinks = Maps.filterKeys(links, id -> !usedAddresses.contains(id.address()));
+        idleLinks.values().forEach(PeerLink::requestClose);
+        idleLinks.clear();
         recentlyUsedLinks.clear();
     }
 

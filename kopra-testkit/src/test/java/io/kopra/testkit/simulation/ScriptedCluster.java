@@ -145,7 +145,7 @@ final class ScriptedCluster {
         this(timing, nodeCounts, DEFAULT_BUFFERED_BYTES, DEFAULT_SHARD_COUNT);
     }
 
-    private ScriptedCluster(Timing timing, List<Integer> nodeCounts, long maxBufferedBytes, int shardCount) {
+    ScriptedCluster(Timing timing, List<Integer> nodeCounts, long maxBufferedBytes, int shardCount) {
         ClusterSettings settings = new ClusterSettings(
                 new ClusterSettings.Topology(nodeCounts, 0, shardCount),
                 timing,

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.check;
 
+import io.kopra.core.model.MapBranches;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
@@ -89,8 +90,11 @@ final class ChangeListChecker {
     }
 
     /** Must be called before {@link #checkReply} for the same {@code frame}. */
-    void recordAttachedMap(Frame frame) {
+    void recordAttachedMap(Frame frame, ShardMap savedMap) {
         Grantor grantor = getGrantor(frame.getSenderMemberId());
+        if (!MapBranches.descendsFrom(grantor.sentMap, savedMap)) {
+ grantor.sentMap = savedMap;
+}
         grantor.sentMap =
                 Objects.requireNonNullElse(AttachedMaps.findUnknownMap(frame, grantor.sentMap), grantor.sentMap);
     }

@@ -204,7 +204,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                     getChecks(message.groupId()).forks.checkSentMessage(frame.getSenderMemberId(), control.content());
                 }
             }
-            changeListChecker.recordAttachedMap(frame);
+            changeListChecker.recordAttachedMap(frame, sender.getData().getShardMap());
             frame.getNodeMessagesList().stream()
                     .filter(NodeMessage::hasLeaseReply)
                     .forEach(message -> changeListChecker.checkReply(frame, message.getLeaseReply()));

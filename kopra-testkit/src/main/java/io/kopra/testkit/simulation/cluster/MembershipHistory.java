@@ -1,5 +1,14 @@
 package io.kopra.testkit.simulation.cluster;
 
+import org.jspecify.annotations.Nullable;
+import io.kopra.core.wire.MapDeltas;
+import io.kopra.core.proto.MapDelta;
+import io.kopra.core.proto.Frame;
+import java.util.Collections;
+import com.google.protobuf.ByteString;
+import com.google.common.collect.MapMaker;
+import com.google.common.collect.TreeBasedTable;
+import com.google.common.collect.Table;
 import static java.util.Objects.requireNonNull;
 
 import io.kopra.api.proto.ShardMap;
@@ -22,6 +31,11 @@ public final class MembershipHistory {
     /** The maps from before the last permitted loss in the system shard. */
     private final Set<ShardMap> preLossMaps = new HashSet<>();
 
+    /** Every map that a node has sent or saved, also the lost ones. */
+    private final Table<Long, Long, ShardMap> mapsByVersionAndBranch = TreeBasedTable.create();
+
+    private final Set<ByteString> decodedAttachments = Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+
     private final Map<Integer, Integer> lostMemberSites = new TreeMap<>();
 
     private final BiConsumer<ShardMap, ShardMap> onLatestMap;
@@ -30,6 +44,24 @@ public final class MembershipHistory {
     MembershipHistory(ShardMap initialShardMap, BiConsumer<ShardMap, ShardMap> onLatestMap) {
         this.onLatestMap = onLatestMap;
         mapsByVersion.put(initialShardMap.getVersion(), initialShardMap);
+        indexMap(initialShardMap);
+    }
+
+    private void indexMap(ShardMap shardMap) {
+        mapsByVersionAndBranch.put(shardMap.getVersion(), shardMap.getBranchId(), shardMap);
+    }
+
+    void recordAttachedMap(Frame frame) {
+        if (frame.getShardMapBaseVersion() == 0) {
+            recordMap(StoredMessages.parseMessage(ShardMap.parser(), frame.getShardMap()));
+        } else if (decodedAttachments.add(frame.getShardMap())) {
+            MapDelta delta = StoredMessages.parseMessage(MapDelta.parser(), frame.getShardMap());
+            mapsByVersionAndBranch.row(frame.getShardMapBaseVersion()).values().stream()
+                    .map(base -> MapDeltas.applyDelta(base, delta))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .ifPresent(this::recordMap);
+        }
     }
 
     public static List<ShardMap> listSavedMaps(WalBatch batch) {
@@ -59,7 +91,8 @@ public final class MembershipHistory {
     }
 
     /** A map from after a permitted loss replaces the earlier maps that have its version or a higher one. */
-    void recordMap(ShardMap shardMap) {
+    private void recordMap(ShardMap shardMap) {
+        indexMap(shardMap);
         if (Objects.equals(shardMap, mapsByVersion.get(shardMap.getVersion())) || mayBeLost(shardMap)) {
             return;
         }

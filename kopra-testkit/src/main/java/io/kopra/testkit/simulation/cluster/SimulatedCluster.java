@@ -175,7 +175,7 @@ public final class SimulatedCluster {
 
     void sendFrame(Machine sender, String address, Lane lane, Frame frame) {
         if (frame.hasShardMap()) {
-            membership.recordMap(StoredMessages.parseMessage(ShardMap.parser(), frame.getShardMap()));
+            membership.recordAttachedMap(frame);
         }
         network.sendFrame(sender, requireNonNull(machinesByAddress.get(address), address), lane, frame);
     }

@@ -100,7 +100,7 @@ class ChangeListCheckerTest {
                         .setJoiningSites(1 << replacedSite))
                 .build();
         checker.recordAttachedMap(
-                createFrame(2).setShardMap(shardMap.toByteString()).build());
+                createFrame(2).setShardMap(shardMap.toByteString()).build(), ShardMap.getDefaultInstance());
     }
 
     private void checkReply(long shardMapVersion) {

@@ -260,8 +260,11 @@ final class NodeInstance {
                 .filter(member -> member.getNodeName().equals(config.nodeName()))
                 .map(Member::getAddress)
                 .toList();
-        if (!addresses.isEmpty() && !addresses.contains(config.network().address())) {
-            throw new IOException("The data directory %s belongs to cluster %s, where node %s has address %s, not %s"
+        if (!addresses.isEmpty()
+                && !addresses.contains(config.network().address())
+                && !addresses.contains(config.network().previousAddress())) {
+            throw new IOException(("The data directory %s belongs to cluster %s, where node %s has address %s, not %s."
+                    + " If the node has moved, set previous_address")
                     .formatted(
                             config.storage().dataDirectory(),
                             shardMap.getClusterId(),
@@ -327,6 +330,7 @@ final class NodeInstance {
         return resources
                 .getRequestMetrics()
                 .fillStatus(readStatus())
+                .addAllSiblingAddresses(resources.getSiblingAddresses())
                 .setCpuTimeNanos(resources.getUsage().getCpuNanos())
                 .putCounters("heap_used_bytes", resources.getUsage().getHeapUsedBytes())
                 .putCounters("heap_after_gc_bytes", resources.getUsage().getHeapAfterCollectionBytes())

@@ -1,5 +1,6 @@
 package io.kopra.server;
 
+import io.kopra.server.launch.SiblingProcesses;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.metrics.LogFormatter;
 import io.kopra.server.procedure.Installation;
@@ -22,17 +23,17 @@ public final class NodeProcess {
     private NodeProcess() {}
 
     /**
-     * Runs the node until SIGTERM or SIGINT, which stop it cleanly and end the JVM with status 0.
+     * Runs the node until SIGTERM or SIGINT, which stop it and {@code siblings} cleanly and end the JVM with status 0.
      *
      * @throws IOException with a one-line message, if the node cannot start
      */
-    public static void run(NodeConfig config) throws IOException, InterruptedException {
+    public static void run(NodeConfig config, SiblingProcesses siblings) throws IOException, InterruptedException {
         LogFormatter.installHandler(config.nodeName());
         configureLibraries();
         Installation.preloadJdkFiles();
         NodeServer server = NodeServer.start(config);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(server), "kopra-shutdown"));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(server, siblings), "kopra-shutdown"));
         BackgroundScheduler.startThread(
                 () -> server.findInstance().map(NodeInstance::readLoad).orElse(BackgroundScheduler.NodeLoad.NONE));
         LOGGER.info("The node has started: pid=" + ProcessHandle.current().pid());
@@ -59,9 +60,11 @@ public final class NodeProcess {
         }
     }
 
-    private static void stopProcess(NodeServer server) {
+    private static void stopProcess(NodeServer server, SiblingProcesses siblings) {
         try {
+            siblings.requestStop();
             server.close();
+            siblings.awaitExit();
             LOGGER.info("The node has stopped");
             LogFormatter.flushRecords();
         } catch (IOException | RuntimeException e) {

@@ -1,5 +1,7 @@
 package io.kopra.server;
 
+import io.kopra.server.config.NodeMembers;
+import java.util.List;
 import com.google.common.io.Closer;
 import io.kopra.api.Procedure;
 import io.kopra.client.config.TlsFiles;
@@ -34,12 +36,15 @@ final class NodeResources implements Closeable {
     private final DataDirectory dataDirectory;
     private final IoThreads ioThreads;
     private final RequestMetrics requestMetrics;
+    private final List<String> siblingAddresses;
 
     NodeResources(NodeConfig config, Supplier<Optional<StorageStatistics>> storageStatistics) throws IOException {
         Compression.loadLibrary();
+        siblingAddresses = NodeMembers.listSiblingAddresses(config);
         TlsFiles tlsFiles = config.network().tls();
         tls = tlsFiles == null ? null : new NodeTls(tlsFiles, config.network().address());
         dataDirectory = closer.register(DataDirectory.open(config.storage().dataDirectory()));
+        dataDirectory.setSharingMemberCount(Math.max(1, config.members().count()));
         try {
             String metricsAddress = config.network().metricsAddress();
             MeterRegistry registry = new CompositeMeterRegistry();
@@ -62,6 +67,10 @@ final class NodeResources implements Closeable {
             throw e;
         }
     }
+
+    List<String> getSiblingAddresses() {
+ return siblingAddresses;
+}
 
     NodeMonitor getMonitor() {
         return monitor;

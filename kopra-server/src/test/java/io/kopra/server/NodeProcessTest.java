@@ -1,5 +1,6 @@
 package io.kopra.server;
 
+import io.kopra.server.launch.SiblingProcesses;
 import static io.kopra.server.Fixtures.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,7 +36,7 @@ class NodeProcessTest {
             Thread.ofPlatform().name("failing-thread").start(() -> {
                 throw new AssertionError("first line\nsecond line " + new Scanner(System.in, UTF_8).nextLine());
             });
-            NodeProcess.run(NodeConfig.loadFile(Path.of(arguments[0])));
+            NodeProcess.run(NodeConfig.loadFile(Path.of(arguments[0])), new SiblingProcesses(NodeProcess::haltProcess));
         }
     }
 

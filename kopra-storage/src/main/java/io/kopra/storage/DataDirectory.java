@@ -25,7 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * {@link OpenDirectory}s, so that nothing is written to a directory that is later mounted or moved in the place of one.
  */
 public final class DataDirectory implements Closeable {
-    private static final String FORMAT_FILE = "FORMAT";
+    static final String FORMAT_FILE = "FORMAT";
     private static final String FORMAT = "kopra-data 7";
 
     /** The current format only adds fields and rows to these, which their releases would ignore. */
@@ -41,7 +41,7 @@ public final class DataDirectory implements Closeable {
     private static final String DELETED_DIRECTORY = "deleted";
     private static final String REASON_FILE = "REASON";
 
-    private static final FileAttribute<?> OWNER_ONLY =
+    static final FileAttribute<?> OWNER_ONLY =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
     /** What a crash during the first start, or a new file system, leaves in an otherwise empty directory. */
@@ -58,6 +58,8 @@ public final class DataDirectory implements Closeable {
     private final OpenDirectory root;
     private final FileChannel lockChannel;
     private final Map<String, OpenDirectory> dataSubdirectories = new HashMap<>();
+
+    private volatile int sharingMemberCount = 1;
 
     private DataDirectory(Path path, OpenDirectory root, FileChannel lockChannel) {
         this.path = path;
@@ -89,6 +91,15 @@ public final class DataDirectory implements Closeable {
                 throw OpenDirectory.describeFailure(e);
             }
         }
+    }
+
+    /** Makes the storage count only its share of the free space, because {@code memberCount} members use the file system. */
+    public void setSharingMemberCount(int memberCount) {
+        sharingMemberCount = memberCount;
+    }
+
+    int getSharingMemberCount() {
+        return sharingMemberCount;
     }
 
     boolean hasCurrentFormat() throws IOException {

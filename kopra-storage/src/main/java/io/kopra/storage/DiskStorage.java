@@ -126,7 +126,7 @@ public final class DiskStorage implements Storage, Closeable {
         try {
             DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(
                     new FreeSpaceEstimator(
-                            store.index(), directory.createStoreDirectory(), settings.diskReserveBytes()),
+                            store.index(), directory.createStoreDirectory(), settings.diskReserveBytes(), directory.getSharingMemberCount()),
                     settings.diskReserveBytes());
             diskSpace.refreshState();
             StorageEngine engine = StorageEngine.open(

@@ -11,17 +11,19 @@ final class FreeSpaceEstimator implements DiskSpaceMonitor.FreeSpaceSource {
     private final RocksIndex index;
     private final Path storeDirectory;
     private final long reserveBytes;
+    private final int sharingMemberCount;
 
-    FreeSpaceEstimator(RocksIndex index, Path storeDirectory, long reserveBytes) {
+    FreeSpaceEstimator(RocksIndex index, Path storeDirectory, long reserveBytes, int sharingMemberCount) {
         this.index = index;
         this.storeDirectory = storeDirectory;
         this.reserveBytes = reserveBytes;
+        this.sharingMemberCount = sharingMemberCount;
     }
 
     @Override
     public long measureFreeBytes() throws IOException {
         long liveBytes = index.measureLiveBytes();
-        long freeBytes = storeDirectory.toFile().getUsableSpace() - liveBytes;
+        long freeBytes = storeDirectory.toFile().getUsableSpace() / sharingMemberCount - liveBytes;
         // A running compaction has taken part of its space already. Listing the files matters only near the limit.
         if (freeBytes / 2 < reserveBytes) {
             freeBytes += Math.clamp(measureDirectoryBytes(storeDirectory) - liveBytes, 0, liveBytes);

@@ -29,7 +29,8 @@ record LocalStore(GroupStore groups, RocksIndex index) implements Closeable {
     }
 
     static LongSupplier createFreeBytesSupplier(DataDirectory directory) throws IOException {
-        return directory.createPagesDirectory().toFile()::getUsableSpace;
+        Path pagesDirectory = directory.createPagesDirectory();
+        return () -> pagesDirectory.toFile().getUsableSpace() / directory.getSharingMemberCount();
     }
 
     static LocalStore open(

@@ -1,5 +1,6 @@
 package io.kopra.cli.admin;
 
+import java.util.LinkedHashSet;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
@@ -118,15 +119,32 @@ public final class ClusterInitializer {
     /** Retries until the timeout, because nodes that were just started do not listen yet. */
     private List<NodeResult<NodeStatus>> awaitStatuses() throws InterruptedException {
         long lastAttemptNanos = System.nanoTime() + timeout.minus(RETRY_DELAY).toNanos();
+        List<Member> members = listMembers();
         while (true) {
             List<NodeResult<NodeStatus>> statuses =
-                    admin.callMembers(listMembers(), address -> admin.getStatus(address, timeout));
+                    admin.callMembers(members, address -> admin.getStatus(address, timeout));
+            members = addSiblings(statuses);
+            if (members.size() > statuses.size()) {
+                continue;
+            }
             if (System.nanoTime() - lastAttemptNanos >= 0
                     || statuses.stream().allMatch(result -> result.failure() == null)) {
                 return statuses;
             }
             Thread.sleep(RETRY_DELAY);
         }
+    }
+
+    /** Returns each called member, followed by the other members of its node. */
+    private static List<Member> addSiblings(List<NodeResult<NodeStatus>> statuses) {
+        Set<Member> members = new LinkedHashSet<>();
+        for (NodeResult<NodeStatus> result : statuses) {
+            members.add(result.member());
+            Objects.requireNonNullElse(result.value(), NodeStatus.getDefaultInstance())
+                    .getSiblingAddressesList()
+                    .forEach(address -> members.add(result.member().toBuilder().setAddress(address).build()));
+        }
+        return List.copyOf(members);
     }
 
     private Result sendShardMap(ShardMap shardMap, List<Member> receivers, Set<String> initializedAddresses)

@@ -1,5 +1,8 @@
 package io.kopra.cli.admin;
 
+import io.kopra.core.model.MemberNames;
+import java.util.function.Predicate;
+import java.util.Collections;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
@@ -93,8 +96,8 @@ public record ClusterStatus(
         return new ClusterStatus(
                 shardMap.getClusterId(),
                 shardMap.getVersion(),
-                nodes.size(),
-                countLiveNodes(nodes),
+                countNodes(nodes, _ -> true),
+                countNodes(nodes, NodeSummary::isLive),
                 FaultTolerance.computeTolerance(shardMap, nodes, NodeSummary::isVoting),
                 unavailableShardCount,
                 shardsMissingVotes,
@@ -134,7 +137,7 @@ public record ClusterStatus(
         List<NodeSummary> siteNodes = nodes.stream()
                 .filter(node -> node.site().equals(site.getName()))
                 .toList();
-        return new SiteSummary(site.getName(), site.getIsWitnessOnly(), siteNodes.size(), countLiveNodes(siteNodes));
+        return new SiteSummary(site.getName(), site.getIsWitnessOnly(), countNodes(siteNodes, _ -> true), countNodes(siteNodes, NodeSummary::isLive));
     }
 
     private static long sumStatuses(List<NodeResult<NodeStatus>> results, ToLongFunction<NodeStatus> getCount) {
@@ -145,7 +148,10 @@ public record ClusterStatus(
                 .sum();
     }
 
-    private static int countLiveNodes(List<NodeSummary> nodes) {
-        return (int) nodes.stream().filter(NodeSummary::isLive).count();
+    /** Counts the nodes whose members all match {@code filter}. */
+    private static int countNodes(List<NodeSummary> members, Predicate<NodeSummary> filter) {
+        Map<String, Boolean> matchesByNode = members.stream()
+                .collect(Collectors.toMap(member -> MemberNames.getNodeName(member.name()), filter::test, Boolean::logicalAnd));
+        return Collections.frequency(matchesByNode.values(), true);
     }
 }

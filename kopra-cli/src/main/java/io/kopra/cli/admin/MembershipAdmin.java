@@ -171,9 +171,9 @@ public final class MembershipAdmin {
         }
     }
 
-    /** Returns the name of the node at {@code address}, which must be empty or already a member of this cluster. */
-    public String fetchNewNodeName(View view, String address) throws InterruptedException {
-        NodeStatus status = awaitCall(admin.getStatus(address, timeout));
+    /** Returns the name and address of each member of the node at {@code address}, which must be empty or already a member of this cluster. */
+    public List<Member> fetchNewMembers(View view, String address) throws InterruptedException {
+        NodeStatus status = awaitStatus(address);
         if (status.getState() != NodeState.EMPTY
                 && !status.getClusterId().equals(view.shardMap().getClusterId())) {
             throw new CommandException(
@@ -182,7 +182,27 @@ public final class MembershipAdmin {
                             .formatted(status.getNodeName(), address, status.getClusterId()));
         }
         requireOwnAddress(status, address);
-        return status.getNodeName();
+        List<Member> members = new ArrayList<>();
+        members.add(Member.newBuilder().setNodeName(status.getNodeName()).setAddress(address).build());
+        for (String siblingAddress : status.getSiblingAddressesList()) {
+            members.addAll(fetchNewMembers(view, siblingAddress));
+        }
+        return members;
+    }
+
+    /** Retries until the timeout, because a process that was just started does not listen yet. */
+    private NodeStatus awaitStatus(String address) throws InterruptedException {
+        long lastAttemptNanos = System.nanoTime() + timeout.minus(RETRY_DELAY).toNanos();
+        while (true) {
+            try {
+                return awaitCall(admin.getStatus(address, timeout));
+            } catch (KopraException e) {
+                if (e.getCode() != ErrorCode.UNAVAILABLE || System.nanoTime() - lastAttemptNanos >= 0) {
+                    throw e;
+                }
+            }
+            Thread.sleep(RETRY_DELAY);
+        }
     }
 
     /** A node finds itself in the shard map by its configured address, so any other that reaches it is wrong. */

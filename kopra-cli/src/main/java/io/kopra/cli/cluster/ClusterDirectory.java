@@ -121,7 +121,9 @@ record ClusterDirectory(Path root) {
     /** Issues the certificates that are missing, and writes the configuration of every node and of the client. */
     void writeConfigs(ClusterState state) throws IOException {
         for (LocalNode node : state.topology().getNodes()) {
-            writeNodeConfig(state, node);
+            if (state.topology().getMemberIndex(node) == 0) {
+ writeNodeConfig(state, node);
+}
         }
         Map<String, Map<String, String>> dialAddresses = new LinkedHashMap<>();
         for (String site : state.topology().getSiteNames()) {
@@ -155,6 +157,7 @@ record ClusterDirectory(Path root) {
         NodeConfig.Builder builder = Files.exists(file)
                 ? NodeConfig.loadFile(file).toBuilder()
                 : NodeConfig.newBuilder(node.name(), state.getAddress(node), getDataDirectory(node.name()));
+        int memberCount = state.topology().membersPerNode();
         long storageMemoryBytes = (long) (state.computeNodeJvm().memoryBytes() * STORAGE_MEMORY_FRACTION);
         builder.setTls(getCertificates().ensureNodeCertificate(node.name(), List.of(PortPlan.HOST, "localhost")))
                 .setListenAddress(state.ports().getListenAddress(state.topology(), node))
@@ -163,7 +166,8 @@ record ClusterDirectory(Path root) {
                 .setProcedureJars(
                         state.resources().procedureJars().stream().map(Path::of).toList())
                 .setTrustsLocalClocks(state.resources().trustsLocalClocks())
-                .setStorageMemoryBytes(Math.max(storageMemoryBytes, MIN_STORAGE_MEMORY_BYTES))
+                .setStorageMemoryBytes(memberCount * Math.max(storageMemoryBytes, MIN_STORAGE_MEMORY_BYTES))
+                .setMembers(new NodeConfig.MembersConfig(memberCount, PortPlan.countSlotPorts(state.topology())))
                 .build()
                 .writeFile(file);
     }

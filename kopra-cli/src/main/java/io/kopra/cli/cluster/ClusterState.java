@@ -14,12 +14,12 @@ record ClusterState(Topology topology, PortPlan ports, Conditions conditions, Re
             int nodeMemoryMib, List<String> javaOptions, List<String> procedureJars, boolean trustsLocalClocks) {
         private static final int MIN_NODE_MEMORY_MIB = 384;
 
-        Resources withOptions(ClusterOptions options) {
+        Resources withOptions(ClusterOptions options, int membersPerNode) {
             int memoryMib = Objects.requireNonNullElse(options.nodeMemoryMib, nodeMemoryMib);
             checkArgument(
-                    memoryMib == 0 || memoryMib >= MIN_NODE_MEMORY_MIB,
+                    memoryMib == 0 || memoryMib >= MIN_NODE_MEMORY_MIB * membersPerNode,
                     "--node-memory must be 0 or at least %s, but is %s",
-                    MIN_NODE_MEMORY_MIB,
+                    MIN_NODE_MEMORY_MIB * membersPerNode,
                     memoryMib);
             List<String> jars = options.procedureJars == null
                     ? procedureJars
@@ -46,7 +46,7 @@ record ClusterState(Topology topology, PortPlan ports, Conditions conditions, Re
     ClusterState withOptions(ClusterOptions options) {
         topology.requireCompatibleOptions(options);
         Topology.requireSameValue("--base-port", options.basePort, ports.basePort());
-        return new ClusterState(topology, ports, conditions.withOptions(options), resources.withOptions(options));
+        return new ClusterState(topology, ports, conditions.withOptions(options), resources.withOptions(options, topology.membersPerNode()));
     }
 
     ClusterState withTopology(Topology newTopology) {
@@ -69,6 +69,6 @@ record ClusterState(Topology topology, PortPlan ports, Conditions conditions, Re
         NodeJvm share = NodeJvm.computeForSharedMachine(topology.getNodes().size());
         return resources.nodeMemoryMib() == 0
                 ? share
-                : new NodeJvm((long) resources.nodeMemoryMib() << 20, share.processorCount(), share.sharesProcessor());
+                : new NodeJvm(((long) resources.nodeMemoryMib() << 20) / topology.membersPerNode(), share.processorCount(), share.sharesProcessor());
     }
 }

@@ -1,5 +1,6 @@
 package io.kopra.cli.cluster;
 
+import io.kopra.storage.MemberDirectories;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.kopra.cli.Main;
@@ -159,16 +160,20 @@ public final class LocalCluster {
     public LocalNode addNode(String site) throws IOException, InterruptedException {
         ClusterState state;
         LocalNode node;
+        List<LocalNode> members;
         try (ClusterLock _ = lockCluster()) {
             Topology topology = directory.readState().topology();
             node = topology.findSpareSlot(site);
             state = directory.readState().withTopology(topology.withAddedNode(node));
             applyToRunningCluster(state);
             directory.writeConfigs(state);
-            startNode(state, node);
+            members = resolveTargets(List.of(node.name()));
+            for (LocalNode member : members) {
+                startNode(state, member);
+            }
         }
         try (ClusterStartup startup = createStartup(state)) {
-            startup.awaitAnswers(List.of(node));
+            startup.awaitAnswers(members);
         }
         return node;
     }
@@ -280,6 +285,7 @@ public final class LocalCluster {
     }
 
     private void startNode(ClusterState state, LocalNode node) throws IOException {
+        MemberDirectories.requireMemberCount(getDataDirectory(node.getNodeName()), state.topology().membersPerNode());
         List<String> extraOptions = new ArrayList<>(state.resources().javaOptions());
         extraOptions.add("-Djava.io.tmpdir=" + directory.createTemporaryDirectory(node.name()));
         directory
@@ -289,7 +295,8 @@ public final class LocalCluster {
                         Main.class,
                         "start",
                         "--config",
-                        getNodeConfigFile(node.name()).toString()));
+                        getNodeConfigFile(node.getNodeName()).toString(),
+ "--member-index=" + state.topology().getMemberIndex(node)));
     }
 
     private ClusterStartup createStartup(ClusterState state) throws IOException {

@@ -1,8 +1,14 @@
 package io.kopra.cli.cluster;
 
+import io.kopra.core.model.MemberNames;
+
 /**
- * A node of a local cluster.
+ * A process of a local cluster: a node, or one of its members.
  *
  * @param slot the index of its range of ports
  */
-public record LocalNode(String name, String site, int slot) {}
+public record LocalNode(String name, String site, int slot) {
+    String getNodeName() {
+        return MemberNames.getNodeName(name);
+    }
+}

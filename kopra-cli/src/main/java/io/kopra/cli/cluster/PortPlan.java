@@ -169,7 +169,7 @@ record PortPlan(int advertisedBasePort, int basePort, boolean isFixed) {
         return 1 + node.slot() * countSlotPorts(topology);
     }
 
-    private static int countSlotPorts(Topology topology) {
+    static int countSlotPorts(Topology topology) {
         return NODE_PORT_COUNT + topology.siteCount() - 1;
     }
 

@@ -1,5 +1,7 @@
 package io.kopra.cli.cluster;
 
+import io.kopra.server.config.NodeMembers;
+import io.kopra.core.model.MemberNames;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.kopra.api.Shards;
@@ -16,16 +18,44 @@ import org.jspecify.annotations.Nullable;
  * The sites and nodes of a local cluster.
  *
  * @param nodesPerSite at creation
+ * @param membersPerNode 0, which means 1, in the files of release 0.5.0
  * @param addedNodeNames the spare slots that have become nodes since then
  */
 record Topology(
-        int siteCount, int nodesPerSite, Set<String> witnessOnlySites, int shardCount, List<String> addedNodeNames) {
+        int siteCount, int nodesPerSite, int membersPerNode, Set<String> witnessOnlySites, int shardCount, List<String> addedNodeNames) {
     static final List<String> SITE_NAMES = List.of("a", "b", "c", "d", "e");
 
     private static final int MAX_NODES_PER_SITE = 100;
 
     /** A running node cannot learn a new dial address, so the ports of nodes that may be added are assigned at once. */
     private static final int SPARE_SLOTS_PER_SITE = 2;
+
+    private static final int PROCESSORS_PER_MEMBER = 3;
+    private static final int MAX_DEFAULT_MEMBER_COUNT = 4;
+    private static final int MIN_DEFAULT_MEMBER_MEMORY_MIB = 1024;
+
+    Topology {
+        membersPerNode = Math.max(1, membersPerNode);
+    }
+
+    static int chooseMemberCount(ClusterOptions options, int nodeCount, int processorCount) {
+        if (options.membersPerNode != null) {
+            checkArgument(
+                    options.membersPerNode >= 1 && options.membersPerNode <= NodeMembers.MAX_MEMBER_COUNT,
+                    "--members-per-node must be from 1 to %s, but is %s",
+                    NodeMembers.MAX_MEMBER_COUNT,
+                    options.membersPerNode);
+            return options.membersPerNode;
+        }
+        if (!options.fillsMachine || processorCount < NodeMembers.MIN_DIVIDED_PROCESSORS) {
+            return 1;
+        }
+        int count = processorCount / nodeCount / PROCESSORS_PER_MEMBER;
+        if (options.nodeMemoryMib != null && options.nodeMemoryMib > 0) {
+            count = Math.min(count, options.nodeMemoryMib / MIN_DEFAULT_MEMBER_MEMORY_MIB);
+        }
+        return Math.clamp(count, 1, MAX_DEFAULT_MEMBER_COUNT);
+    }
 
     static Topology createTopology(ClusterOptions options) {
         int siteCount = Objects.requireNonNullElse(options.siteCount, SITE_NAMES.size());
@@ -37,10 +67,11 @@ record Topology(
                 "--nodes-per-site must be from 1 to %s, but is %s",
                 MAX_NODES_PER_SITE,
                 nodesPerSite);
+        int membersPerNode = chooseMemberCount(options, siteCount * nodesPerSite, Runtime.getRuntime().availableProcessors());
         checkArgument(
-                shardCount >= nodesPerSite && shardCount <= ClusterInitializer.Layout.MAX_SHARD_COUNT,
+                shardCount >= nodesPerSite * membersPerNode && shardCount <= ClusterInitializer.Layout.MAX_SHARD_COUNT,
                 "--shards must be from %s to %s, but is %s",
-                nodesPerSite,
+                nodesPerSite * membersPerNode,
                 ClusterInitializer.Layout.MAX_SHARD_COUNT,
                 shardCount);
         Set<String> witnessOnlySites = new TreeSet<>(Objects.requireNonNullElse(options.witnessOnlySites, List.of()));
@@ -49,7 +80,7 @@ record Topology(
                 "--witness-only must name a minority of the %s sites, but names %s",
                 siteCount,
                 witnessOnlySites);
-        Topology topology = new Topology(siteCount, nodesPerSite, witnessOnlySites, shardCount, List.of());
+        Topology topology = new Topology(siteCount, nodesPerSite, membersPerNode, witnessOnlySites, shardCount, List.of());
         witnessOnlySites.forEach(topology::requireSite);
         return topology;
     }
@@ -58,6 +89,7 @@ record Topology(
     void requireCompatibleOptions(ClusterOptions options) {
         requireSameValue("--sites", options.siteCount, siteCount);
         requireSameValue("--nodes-per-site", options.nodesPerSite, nodesPerSite);
+        requireSameValue("--members-per-node", options.membersPerNode, membersPerNode);
         requireSameValue("--shards", options.shardCount, shardCount);
         requireSameValue(
                 "--witness-only",
@@ -78,13 +110,16 @@ record Topology(
         return SITE_NAMES.subList(0, siteCount);
     }
 
-    /** Returns the nodes and the spare slots, by site. */
+    /** Returns a slot for each member of the nodes and the spare nodes, by site. */
     List<LocalNode> getSlots() {
         List<LocalNode> slots = new ArrayList<>();
         for (int site = 0; site < siteCount; site++) {
             for (int index = 0; index < nodesPerSite + SPARE_SLOTS_PER_SITE; index++) {
                 String siteName = SITE_NAMES.get(site);
-                slots.add(new LocalNode(siteName + (index + 1), siteName, index * siteCount + site));
+                int slot = (index * siteCount + site) * membersPerNode;
+                for (String memberName : MemberNames.listNames(siteName + (index + 1), membersPerNode)) {
+                    slots.add(new LocalNode(memberName, siteName, slot++));
+                }
             }
         }
         return slots;
@@ -97,7 +132,7 @@ record Topology(
 
     List<LocalNode> getNodes() {
         return getSlots().stream()
-                .filter(slot -> isInitialNode(slot) || addedNodeNames.contains(slot.name()))
+                .filter(slot -> isInitialNode(slot) || addedNodeNames.contains(slot.getNodeName()))
                 .toList();
     }
 
@@ -113,7 +148,7 @@ record Topology(
                     nodeNames);
         }
         return getNodes().stream()
-                .filter(node -> targets.contains(node.site()) || targets.contains(node.name()))
+                .filter(node -> targets.contains(node.site()) || targets.contains(node.getNodeName()) || targets.contains(node.name()))
                 .toList();
     }
 
@@ -131,7 +166,11 @@ record Topology(
     Topology withAddedNode(LocalNode node) {
         List<String> names = new ArrayList<>(addedNodeNames);
         names.add(node.name());
-        return new Topology(siteCount, nodesPerSite, witnessOnlySites, shardCount, names);
+        return new Topology(siteCount, nodesPerSite, membersPerNode, witnessOnlySites, shardCount, names);
+    }
+
+    int getMemberIndex(LocalNode member) {
+        return member.slot() % membersPerNode;
     }
 
     void requireSite(String site) {
@@ -139,6 +178,6 @@ record Topology(
     }
 
     private boolean isInitialNode(LocalNode slot) {
-        return slot.slot() < nodesPerSite * siteCount;
+        return slot.slot() < nodesPerSite * siteCount * membersPerNode;
     }
 }

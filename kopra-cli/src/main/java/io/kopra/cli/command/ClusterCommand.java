@@ -80,6 +80,7 @@ public final class ClusterCommand {
         public CommandResult runCommand(Terminal terminal) throws Exception {
             LocalCluster cluster = getCluster();
             terminal.printProgress("Starting the cluster in " + cluster.getDirectory());
+            options.fillsMachine = true;
             cluster.startCluster(options);
             List<NodeDescription> nodes = describeNodes(cluster.getNodes());
             return CommandResult.createSuccess(

@@ -1,5 +1,8 @@
 package io.kopra.cli.command;
 
+import io.kopra.core.model.MemberNames;
+import java.util.Collection;
+import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.kopra.api.proto.LostMembers;
@@ -44,6 +47,7 @@ import picocli.CommandLine.Parameters;
             NodeCommand.Drain.class,
             NodeCommand.Decommission.class,
             NodeCommand.Replace.class,
+            NodeCommand.SetAddress.class,
             EraseCommand.class,
             NodeCommand.ForceStart.class,
             NodeCommand.Recover.class,
@@ -125,6 +129,24 @@ public final class NodeCommand {
         }
     }
 
+    /** Replaces the name of each node by those of its members. An unknown name stays. */
+    private static List<String> expandNames(View view, Collection<String> names) {
+        return names.stream()
+                .flatMap(name -> {
+                    List<Member> members = MemberNames.findMembers(view.shardMap(), name);
+                    return members.isEmpty() ? Stream.of(name) : members.stream().map(Member::getNodeName);
+                })
+                .distinct()
+                .toList();
+    }
+
+    private static void checkRemovalIsSafe(View view, String nodeName) {
+        for (String memberName : expandNames(view, List.of(nodeName))) {
+            checkRecoveryIsUnaffected(view, memberName);
+            ForkCommand.checkNoSavedCopies(view, memberName);
+        }
+    }
+
     /** A recovery waits for each survivor, which may hold the only copy of a commit. Only another one gives that up. */
     static void checkRecoveryIsUnaffected(View view, String nodeName) {
         ShardMap shardMap = view.shardMap();
@@ -152,7 +174,7 @@ public final class NodeCommand {
         @Option(names = "--wait", description = "Return when the shards have moved. --timeout does not limit that.")
         boolean waits;
 
-        abstract MembershipChange.Builder createChange(MembershipAdmin admin, View view) throws InterruptedException;
+        abstract List<MembershipChange.Builder> createChanges(MembershipAdmin admin, View view) throws InterruptedException;
 
         /** Returns a line for each argument that the change leaves out. */
         List<String> describeSkippedArguments(View view) {
@@ -164,9 +186,12 @@ public final class NodeCommand {
             try (AdminClient client = connection.openAdminClient()) {
                 MembershipAdmin admin = new MembershipAdmin(client, connection.getTimeout());
                 View view = admin.fetchView().requireOneBranch();
-                MembershipChange.Builder change = createChange(admin, view);
+                List<MembershipChange.Builder> changes = createChanges(admin, view);
                 describeSkippedArguments(view).forEach(line -> terminal.printProgress(Text.escapeText(line)));
-                ShardMap changed = admin.submitChange(view, change);
+                ShardMap changed = view.shardMap();
+                for (MembershipChange.Builder change : changes) {
+                    changed = admin.submitChange(view, change);
+                }
                 return describeNodes(
                         waits
                                 ? admin.awaitSettledMap(
@@ -185,15 +210,13 @@ public final class NodeCommand {
         String address = "";
 
         @Override
-        MembershipChange.Builder createChange(MembershipAdmin admin, View view) throws InterruptedException {
+        List<MembershipChange.Builder> createChanges(MembershipAdmin admin, View view) throws InterruptedException {
             List<String> siteNames =
                     view.shardMap().getSitesList().stream().map(Site::getName).toList();
             checkArgument(siteNames.contains(siteName), "Unknown site '%s'; the sites are %s", siteName, siteNames);
-            return MembershipChange.newBuilder()
-                    .setAdd(Member.newBuilder()
-                            .setNodeName(admin.fetchNewNodeName(view, address))
-                            .setSite(siteNames.indexOf(siteName))
-                            .setAddress(address));
+            return admin.fetchNewMembers(view, address).stream()
+                    .map(member -> MembershipChange.newBuilder().setAdd(member.toBuilder().setSite(siteNames.indexOf(siteName))))
+                    .toList();
         }
     }
 
@@ -203,8 +226,8 @@ public final class NodeCommand {
         String nodeName = "";
 
         @Override
-        MembershipChange.Builder createChange(MembershipAdmin admin, View view) {
-            return MembershipChange.newBuilder().setDrain(nodeName);
+        List<MembershipChange.Builder> createChanges(MembershipAdmin admin, View view) {
+            return List.of(MembershipChange.newBuilder().setDrain(nodeName));
         }
     }
 
@@ -214,10 +237,9 @@ public final class NodeCommand {
         String nodeName = "";
 
         @Override
-        MembershipChange.Builder createChange(MembershipAdmin admin, View view) {
-            checkRecoveryIsUnaffected(view, nodeName);
-            ForkCommand.checkNoSavedCopies(view, nodeName);
-            return MembershipChange.newBuilder().setDecommission(nodeName);
+        List<MembershipChange.Builder> createChanges(MembershipAdmin admin, View view) {
+            checkRemovalIsSafe(view, nodeName);
+            return List.of(MembershipChange.newBuilder().setDecommission(nodeName));
         }
     }
 
@@ -230,14 +252,56 @@ public final class NodeCommand {
         String address = "";
 
         @Override
-        MembershipChange.Builder createChange(MembershipAdmin admin, View view) throws InterruptedException {
-            checkRecoveryIsUnaffected(view, nodeName);
-            ForkCommand.checkNoSavedCopies(view, nodeName);
-            return MembershipChange.newBuilder()
-                    .setReplace(Replacement.newBuilder()
-                            .setNodeName(nodeName)
-                            .setNewNodeName(admin.fetchNewNodeName(view, address))
-                            .setNewAddress(address));
+        List<MembershipChange.Builder> createChanges(MembershipAdmin admin, View view) throws InterruptedException {
+            checkRemovalIsSafe(view, nodeName);
+            List<Member> remaining = new ArrayList<>(MemberNames.findMembers(view.shardMap(), nodeName));
+            if (remaining.isEmpty()) {
+                throw new CommandException("INVALID_REQUEST", "The cluster has no node named " + nodeName);
+            }
+            int site = remaining.getFirst().getSite();
+            List<MembershipChange.Builder> changes = new ArrayList<>();
+            for (Member added : admin.fetchNewMembers(view, address)) {
+                String replacedName = MemberNames.formatName(nodeName, changes.size());
+                MembershipChange.Builder change = MembershipChange.newBuilder();
+                changes.add(
+                        remaining.removeIf(member -> member.getNodeName().equals(replacedName))
+                                ? change.setReplace(Replacement.newBuilder()
+                                        .setNodeName(replacedName)
+                                        .setNewNodeName(added.getNodeName())
+                                        .setNewAddress(added.getAddress()))
+                                : change.setAdd(added.toBuilder().setSite(site)));
+            }
+            remaining.forEach(member -> changes.add(MembershipChange.newBuilder().setDecommission(member.getNodeName())));
+            return changes;
+        }
+    }
+
+    @Command(name = "set-address", description = "Record the address at which a node has been started with its data.")
+    static final class SetAddress extends ChangeCommand {
+        @Parameters(index = "0", paramLabel = "NODE")
+        String nodeName = "";
+
+        @Parameters(index = "1", paramLabel = "NEW_ADDRESS", description = "As in the node's configuration.")
+        String address = "";
+
+        @Override
+        List<MembershipChange.Builder> createChanges(MembershipAdmin admin, View view) throws InterruptedException {
+            List<Member> members = admin.fetchNewMembers(view, address);
+            if (!members.getFirst().getNodeName().equals(nodeName)) {
+                throw new CommandException(
+                        "INVALID_REQUEST",
+                        "The node at %s is %s, not %s".formatted(address, members.getFirst().getNodeName(), nodeName));
+            }
+            for (Member moved : members) {
+                Member member = ShardRecords.findMemberByName(view.shardMap(), moved.getNodeName());
+                if (member != null && !member.getAddress().equals(moved.getAddress()) && view.hasData(member)
+                        && view.getStatus(member).getAddress().equals(member.getAddress())) {
+                    throw new CommandException(
+                            "INVALID_REQUEST",
+                            "Node %s still runs at %s; stop it first".formatted(member.getNodeName(), member.getAddress()));
+                }
+            }
+            return members.stream().map(member -> MembershipChange.newBuilder().setSetAddress(member)).toList();
         }
     }
 
@@ -289,7 +353,7 @@ public final class NodeCommand {
 
         /** Returns the named members that do not serve, or throws if they must not be forced. */
         List<Member> selectForcedMembers(View view) {
-            List<Member> members = nodeNames.stream()
+            List<Member> members = expandNames(view, nodeNames).stream()
                     .map(name -> getMemberWithData(view, name))
                     .filter(member -> !view.isServing(member))
                     .toList();
@@ -347,7 +411,7 @@ public final class NodeCommand {
         boolean acceptsDataLoss;
 
         @Override
-        MembershipChange.Builder createChange(MembershipAdmin admin, View view) {
+        List<MembershipChange.Builder> createChanges(MembershipAdmin admin, View view) {
             ShardMap shardMap = view.shardMap();
             Set<Integer> lostIds = findLostIds(view);
             // An invited member has no data. A repeat of this command names only such members, and changes nothing.
@@ -368,14 +432,14 @@ public final class NodeCommand {
             if (!acceptsDataLoss) {
                 throw new CommandException("CONFIRMATION_REQUIRED", describeRisk(shardMap, shards, lostIds));
             }
-            return change;
+            return List.of(change);
         }
 
         /** The map does not tell a node that has rejoined from a survivor that was admitted before the recovery. */
         @Override
         List<String> describeSkippedArguments(View view) {
             return view.shardMap().getMembersList().stream()
-                    .filter(member -> lostNames.contains(member.getNodeName()) && view.hasData(member))
+                    .filter(member -> expandNames(view, lostNames).contains(member.getNodeName()) && view.hasData(member))
                     .map(member ->
                             "Node %s answers with its data, so it is not declared lost. To give that data up, stop the node first"
                                     .formatted(member.getNodeName()))
@@ -385,8 +449,8 @@ public final class NodeCommand {
         /** A member that is neither reachable nor lost may hold a newer map or later commits than any that answers. */
         private Set<Integer> findLostIds(View view) {
             Set<Integer> lostIds = new TreeSet<>();
-            boolean isRepeat = lostNames.stream().anyMatch(name -> isJoiningRecovery(view.shardMap(), name));
-            for (String name : lostNames) {
+            boolean isRepeat = expandNames(view, lostNames).stream().anyMatch(name -> isJoiningRecovery(view.shardMap(), name));
+            for (String name : expandNames(view, lostNames)) {
                 Member member = ShardRecords.findMemberByName(view.shardMap(), name);
                 if (member != null && isRepeat && view.hasData(member) && member.getAdmissionToken() != 0) {
                     // The node may have rejoined since the first command, and finished its copy before the others.

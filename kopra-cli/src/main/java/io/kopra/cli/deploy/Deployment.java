@@ -1,5 +1,6 @@
 package io.kopra.cli.deploy;
 
+import io.kopra.server.config.NodeMembers;
 import com.google.common.net.InetAddresses;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.client.ClientConfig;
@@ -75,9 +76,7 @@ public record Deployment(Path root) {
                 copyFile(issued.certificate(), directory.resolve("node.crt")),
                 copyFile(issued.key(), directory.resolve("node.key")));
         if (!Files.exists(getNodeConfigFile(node))) {
-            boolean isLoopback = host.equals("localhost")
-                    || (InetAddresses.isInetAddress(host)
-                            && InetAddresses.forString(host).isLoopbackAddress());
+            boolean isLoopback = NodeMembers.hasLoopbackHost(node.address());
             NodeConfig.newBuilder(node.name(), node.address(), dataDirectory)
                     .setListenAddress(isLoopback ? node.address() : "0.0.0.0:" + address.getPort())
                     .setTls(tls)
@@ -104,7 +103,7 @@ public record Deployment(Path root) {
         if (!address.equals(node.address())) {
             throw new CommandException(
                     "CLUSTER_MISMATCH",
-                    "%s has the address %s; give the node at %s a new name".formatted(file, address, node.address()));
+                    "%s has the address %s; give the node at %s a new name, or change `address` in that file".formatted(file, address, node.address()));
         }
     }
 

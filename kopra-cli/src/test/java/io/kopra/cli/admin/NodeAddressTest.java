@@ -43,10 +43,10 @@ class NodeAddressTest {
             var layout = new ClusterInitializer.Layout(config.seeds(), Set.of(), 8);
             var initializer = new ClusterInitializer(admin, layout, directory.resolve("init.json"), TIMEOUT);
 
-            assertThatThrownBy(() -> membership.fetchNewNodeName(view, alias)).hasMessageContaining(address);
+            assertThatThrownBy(() -> membership.fetchNewMembers(view, alias)).hasMessageContaining(address);
             assertThatThrownBy(initializer::initializeCluster).hasMessageContaining(address);
 
-            assertThat(membership.fetchNewNodeName(view, address)).isEqualTo("a1");
+            assertThat(membership.fetchNewMembers(view, address).getFirst().getNodeName()).isEqualTo("a1");
             assertThat(admin.getStatus(address, TIMEOUT).join().getState()).isEqualTo(NodeState.EMPTY);
         }
     }

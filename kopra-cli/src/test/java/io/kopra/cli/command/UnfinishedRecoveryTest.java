@@ -47,13 +47,13 @@ class UnfinishedRecoveryTest {
                 new AdminClient(new ClientConfig("c", Map.of("c", List.of("c1.invalid:1")), null, Map.of()))) {
             MembershipAdmin admin = new MembershipAdmin(client, Duration.ZERO);
 
-            assertThatThrownBy(() -> replace.createChange(admin, view)).hasMessageContaining("`kopra node recover c1`");
-            assertThatThrownBy(() -> decommission.createChange(admin, view))
+            assertThatThrownBy(() -> replace.createChanges(admin, view)).hasMessageContaining("`kopra node recover c1`");
+            assertThatThrownBy(() -> decommission.createChanges(admin, view))
                     .hasMessageContaining("`kopra node recover c1`");
             assertThatCode(() -> NodeCommand.checkRecoveryIsUnaffected(view, "a1"))
                     .doesNotThrowAnyException();
             decommission.nodeName = "a1";
-            assertThatCode(() -> decommission.createChange(admin, view)).doesNotThrowAnyException();
+            assertThatCode(() -> decommission.createChanges(admin, view)).doesNotThrowAnyException();
         }
     }
 
@@ -66,12 +66,12 @@ class UnfinishedRecoveryTest {
         try (AdminClient client =
                 new AdminClient(new ClientConfig("c", Map.of("c", List.of("c1.invalid:1")), null, Map.of()))) {
             MembershipAdmin admin = new MembershipAdmin(client, Duration.ZERO);
-            assertThatThrownBy(() -> command.createChange(admin, view))
+            assertThatThrownBy(() -> command.createChanges(admin, view))
                     .hasMessageContainingAll("1 of 1 shards have lost a majority", "positions can repeat");
 
             command.acceptsDataLoss = true;
 
-            assertThat(command.createChange(admin, view).getDeclareLost().getMemberIdsList())
+            assertThat(command.createChanges(admin, view).getFirst().getDeclareLost().getMemberIdsList())
                     .isEmpty();
         }
     }
@@ -97,7 +97,7 @@ class UnfinishedRecoveryTest {
                 new AdminClient(new ClientConfig("c", Map.of("c", List.of("c1.invalid:1")), null, Map.of()))) {
             MembershipAdmin admin = new MembershipAdmin(client, Duration.ZERO);
 
-            assertThat(command.createChange(admin, view).getDeclareLost().getMemberIdsList())
+            assertThat(command.createChanges(admin, view).getFirst().getDeclareLost().getMemberIdsList())
                     .isEmpty();
             assertThat(command.describeSkippedArguments(view))
                     .singleElement()
@@ -105,7 +105,7 @@ class UnfinishedRecoveryTest {
                     .contains("Node a1 answers with its data", "not declared lost");
 
             command.lostNames = Set.of("c1");
-            assertThatThrownBy(() -> command.createChange(admin, view))
+            assertThatThrownBy(() -> command.createChanges(admin, view))
                     .hasMessageContaining("c1 answers and has its data");
         }
     }
@@ -121,7 +121,7 @@ class UnfinishedRecoveryTest {
                 new AdminClient(new ClientConfig("c", Map.of("c", List.of("c1.invalid:1")), null, Map.of()))) {
             MembershipAdmin admin = new MembershipAdmin(client, Duration.ZERO);
 
-            assertThatThrownBy(() -> command.createChange(admin, view))
+            assertThatThrownBy(() -> command.createChanges(admin, view))
                     .hasMessageContaining("c1 answers and has its data");
         }
     }

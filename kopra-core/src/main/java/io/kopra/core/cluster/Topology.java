@@ -85,7 +85,7 @@ public final class Topology {
                 peers[peerSite] = peersById.computeIfAbsent(record.getMemberIds(peerSite), id -> {
                     Member member = Objects.requireNonNull(membersById.get(id));
                     Peer previous = previousPeers.get(id);
-                    return previous != null ? previous : new Peer(member, nowNanos);
+                    return previous != null && previous.getMember().getAddress().equals(member.getAddress()) ? previous : new Peer(member, nowNanos);
                 });
             }
         }

@@ -65,6 +65,11 @@ final class MapEditor {
         return lastMemberId;
     }
 
+    void setAddress(Member member, String address) {
+        removedAddresses.remove(address);
+        updateMember(member.toBuilder().setAddress(address));
+    }
+
     void removeMember(int memberId) {
         members.remove(memberId);
         for (int index = 0; index < shards.size(); index++) {

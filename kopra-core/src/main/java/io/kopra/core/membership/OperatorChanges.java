@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.model.MemberNames;
 import io.kopra.core.model.TargetShards;
 import java.util.BitSet;
 import com.google.errorprone.annotations.FormatMethod;
@@ -13,6 +14,7 @@ import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ReplicaLimits;
 import io.kopra.core.model.ShardRecords;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ final class OperatorChanges {
             case DRAIN -> changes.retireNode(change.getDrain(), MemberState.DRAINING);
             case DECOMMISSION -> changes.retireNode(change.getDecommission(), MemberState.LEAVING);
             case REPLACE -> changes.replaceNode(change.getReplace());
+            case SET_ADDRESS -> changes.setAddress(change.getSetAddress());
             case DECLARE_LOST ->
                 changes.declareLost(Set.copyOf(change.getDeclareLost().getMemberIdsList()), executorId, token);
             case DECLARE_ROLLBACK ->
@@ -90,19 +93,26 @@ final class OperatorChanges {
     }
 
     private void retireNode(String nodeName, MemberState state) {
-        Member member = getMember(nodeName);
+        List<Member> members = MemberNames.findMembers(shardMap, nodeName);
+        if (members.isEmpty()) {
+            throw createRefusal("The cluster has no node named %s", nodeName);
+        }
+        members.forEach(member -> retireMember(member, members, state));
+    }
+
+    private void retireMember(Member member, List<Member> retiringMembers, MemberState state) {
         if (member.getState() == state || member.getState() == MemberState.LEAVING) {
             return;
         }
         Member successor = ShardRecords.findMember(
                 shardMap,
                 other -> other.getSite() == member.getSite()
-                        && !other.equals(member)
+                        && !retiringMembers.contains(other)
                         && other.getState() == MemberState.ACTIVE);
         if (successor == null && MapPlanner.isOwner(member)) {
             throw createRefusal(
                     "Site %s has no other active node to take the shards of %s; add a node first, or replace this one",
-                    shardMap.getSites(member.getSite()).getName(), nodeName);
+                    shardMap.getSites(member.getSite()).getName(), member.getNodeName());
         }
         requireMajorityWithout(member);
         editor.updateMember(member.toBuilder().setState(state));
@@ -127,6 +137,15 @@ final class OperatorChanges {
         editor.addMember(TargetShards.setShards(createInvitation(node), TargetShards.getShards(member)));
         editor.updateMember(
                 TargetShards.setShards(member.toBuilder(), new BitSet()).setState(MemberState.LEAVING));
+    }
+
+    private void setAddress(Member node) {
+        Member member = getMember(node.getNodeName());
+        Member holder = ShardRecords.findMember(shardMap, other -> other.getAddress().equals(node.getAddress()));
+        if (node.getAddress().isEmpty() || (holder != null && !holder.equals(member))) {
+            throw createRefusal("The address '%s' is empty, or belongs to another node", node.getAddress());
+        }
+        editor.setAddress(member, node.getAddress());
     }
 
     private void declareLost(Set<Integer> lostIds, int executorId, long token) {

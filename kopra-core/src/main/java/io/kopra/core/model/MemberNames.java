@@ -1,5 +1,7 @@
 package io.kopra.core.model;
 
+import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.Member;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -16,6 +18,13 @@ public final class MemberNames {
     public static List<String> listNames(String nodeName, int memberCount) {
         return IntStream.range(0, memberCount)
                 .mapToObj(index -> formatName(nodeName, index))
+                .toList();
+    }
+
+    /** Returns all members of the node with {@code name}, or else the one member with it. */
+    public static List<Member> findMembers(ShardMap shardMap, String name) {
+        return shardMap.getMembersList().stream()
+                .filter(member -> member.getNodeName().equals(name) || getNodeName(member.getNodeName()).equals(name))
                 .toList();
     }
 

@@ -20,18 +20,31 @@ public record NodeConfig(
         NetworkConfig network,
         StorageConfig storage,
         List<Path> procedureJars,
-        ProtocolConfig protocol) {
+        ProtocolConfig protocol,
+        MembersConfig members) {
+
+    /**
+     * How the node divides into {@link NodeMembers}.
+     *
+     * @param count 0 for that of the existing data, or else the default for the machine
+     * @param portStep the distance between the ports of consecutive members
+     */
+    public record MembersConfig(int count, int portStep) {
+        public static final MembersConfig DEFAULT = new MembersConfig(0, 100);
+    }
 
     /**
      * The node's ports and connections.
      *
      * @param address where peers and clients reach the node, as the shard map names it
+     * @param previousAddress the address that the data may have instead, until `kopra node set-address`; or empty
      * @param tls null for plaintext with no authentication
      * @param dialAddresses the address to connect to instead of a peer's own, for NAT and proxies
      * @param metricsAddress null for no HTTP endpoint
      */
     public record NetworkConfig(
             String address,
+            String previousAddress,
             String listenAddress,
             @Nullable TlsFiles tls,
             Map<String, String> dialAddresses,
@@ -74,7 +87,13 @@ public record NodeConfig(
     }
 
     public Builder toBuilder() {
-        return newBuilder(nodeName, network.address(), storage.dataDirectory())
+        return toBuilder(nodeName, network.address(), storage.dataDirectory());
+    }
+
+    public Builder toBuilder(String newNodeName, String newAddress, Path newDataDirectory) {
+        return newBuilder(newNodeName, newAddress, newDataDirectory)
+                .setMembers(members)
+                .setPreviousAddress(network.previousAddress())
                 .setListenAddress(network.listenAddress())
                 .setTls(network.tls())
                 .setDialAddresses(network.dialAddresses())
@@ -95,11 +114,13 @@ public record NodeConfig(
         private final String nodeName;
         private final String address;
         private final Path dataDirectory;
+        private String previousAddress = "";
         private String listenAddress;
         private @Nullable TlsFiles tls;
         private Map<String, String> dialAddresses = Map.of();
         private @Nullable String metricsAddress;
         private int ioThreadCount = 1;
+        private MembersConfig members = MembersConfig.DEFAULT;
         private long storageMemoryBytes;
         private long diskReserveBytes = StorageSettings.DEFAULT.diskReserveBytes();
         private boolean usesDirectIo = StorageSettings.DEFAULT.usesDirectIo();
@@ -116,6 +137,11 @@ public record NodeConfig(
             this.address = address;
             this.dataDirectory = dataDirectory;
             this.listenAddress = "127.0.0.1:" + Addresses.parseAddress(address).getPort();
+        }
+
+        public Builder setPreviousAddress(String previousAddress) {
+            this.previousAddress = previousAddress;
+            return this;
         }
 
         public Builder setListenAddress(String listenAddress) {
@@ -183,13 +209,19 @@ public record NodeConfig(
             return this;
         }
 
+        public Builder setMembers(MembersConfig members) {
+            this.members = members;
+            return this;
+        }
+
         public NodeConfig build() {
             return new NodeConfig(
                     nodeName,
-                    new NetworkConfig(address, listenAddress, tls, dialAddresses, metricsAddress, ioThreadCount),
+                    new NetworkConfig(address, previousAddress, listenAddress, tls, dialAddresses, metricsAddress, ioThreadCount),
                     new StorageConfig(dataDirectory, storageMemoryBytes, diskReserveBytes, usesDirectIo),
                     procedureJars,
-                    new ProtocolConfig(timing, readPolicy, trustsLocalClocks, iterationInterval));
+                    new ProtocolConfig(timing, readPolicy, trustsLocalClocks, iterationInterval),
+ members);
         }
     }
 }

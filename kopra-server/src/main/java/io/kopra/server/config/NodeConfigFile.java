@@ -28,6 +28,7 @@ final class NodeConfigFile {
                 .checkKeys(
                         "node_name",
                         "address",
+                        "previous_address",
                         "listen_address",
                         "data_directory",
                         "tls",
@@ -39,6 +40,8 @@ final class NodeConfigFile {
                         "disk_reserve_mib",
                         "direct_io",
                         "io_thread_count",
+                        "member_count",
+                        "member_port_step",
                         "pinned_cpus", // Has no effect.
                         "iteration_interval_micros",
                         "read_policy",
@@ -49,6 +52,7 @@ final class NodeConfigFile {
                         root.getChild("address").asAddress(),
                         root.getChild("data_directory").asPath())
                 .setTls(TlsFiles.parseSecurity(root));
+        root.findChild("previous_address").map(YamlNode::asAddress).ifPresent(builder::setPreviousAddress);
         root.findChild("listen_address").map(YamlNode::asAddress).ifPresent(builder::setListenAddress);
         root.findChild("dial_addresses").map(NodeConfigFile::parseDialAddresses).ifPresent(builder::setDialAddresses);
         root.findChild("metrics_address").map(YamlNode::asAddress).ifPresent(builder::setMetricsAddress);
@@ -65,7 +69,11 @@ final class NodeConfigFile {
         root.findChild("read_policy").map(NodeConfigFile::parseReadPolicy).ifPresent(builder::setReadPolicy);
         root.findChild("trust_local_clocks").map(YamlNode::asBoolean).ifPresent(builder::setTrustsLocalClocks);
         root.findChild("timing").map(NodeConfigFile::parseTiming).ifPresent(builder::setTiming);
-        return builder.build();
+        NodeConfig.MembersConfig defaults = NodeConfig.MembersConfig.DEFAULT;
+        return builder.setMembers(new NodeConfig.MembersConfig(
+                        findLong(root, "member_count", 1, NodeMembers.MAX_MEMBER_COUNT).map(Long::intValue).orElse(defaults.count()),
+                        findLong(root, "member_port_step", 1, 10_000).map(Long::intValue).orElse(defaults.portStep())))
+                .build();
     }
 
     /** Omits the keys that have their default value, so that the node follows the defaults of later releases. */
@@ -88,6 +96,7 @@ final class NodeConfigFile {
 
     private static Map<String, Object> formatOptionalValues(Path file, NodeConfig config) {
         Map<String, Object> values = new LinkedHashMap<>();
+        values.put("previous_address", config.network().previousAddress());
         values.put("listen_address", config.network().listenAddress());
         values.put("dial_addresses", config.network().dialAddresses());
         Optional.ofNullable(config.network().metricsAddress())
@@ -100,6 +109,8 @@ final class NodeConfigFile {
         values.put("storage_memory_mib", config.storage().memoryBytes() >> MIB_SHIFT);
         values.put("disk_reserve_mib", config.storage().diskReserveBytes() >> MIB_SHIFT);
         values.put("direct_io", config.storage().usesDirectIo());
+        values.put("member_count", config.members().count());
+        values.put("member_port_step", config.members().portStep());
         values.put("io_thread_count", config.network().ioThreadCount());
         values.put(
                 "iteration_interval_micros",

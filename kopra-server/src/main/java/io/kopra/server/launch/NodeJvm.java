@@ -47,11 +47,13 @@ public record NodeJvm(long memoryBytes, int processorCount, boolean sharesProces
     /** A collection that touches new memory pauses for twice as long, and an outage needs more of it (journal/failover.md). */
     private static final List<String> DEDICATED_MACHINE = List.of("-XX:+AlwaysPreTouch");
 
-    /** Prints the options of a node that has the machine to itself, one per line, for the launcher. */
-    public static void main(String[] arguments) {
-        new NodeJvm(getMachineMemoryBytes() * 3 / 4, Runtime.getRuntime().availableProcessors(), false)
-                .createOptions(DEDICATED_MACHINE)
-                .forEach(System.out::println);
+    /** Returns the options of each of {@code memberCount} members that have the machine to themselves. */
+    static List<String> createDedicatedOptions(int memberCount) {
+        return new NodeJvm(
+                        getMachineMemoryBytes() * 3 / 4 / memberCount,
+                        Math.ceilDiv(Runtime.getRuntime().availableProcessors(), memberCount),
+                        false)
+                .createOptions(DEDICATED_MACHINE);
     }
 
     /** Divides half of the machine's memory; the rest is for the page cache, the proxy and the clients. */
@@ -132,7 +134,7 @@ public record NodeJvm(long memoryBytes, int processorCount, boolean sharesProces
     }
 
     /** Respects a container's limit. */
-    private static long getMachineMemoryBytes() {
+    static long getMachineMemoryBytes() {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 }

@@ -1,5 +1,7 @@
 package io.kopra.testkit.simulation;
 
+import static io.kopra.testkit.simulation.ScriptedCluster.E;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -93,6 +95,26 @@ class StaleSurvivorScenarioTest {
         script.runFor(20 * LEASE_NANOS);
 
         assertThat(Stream.of(B, C).map(site -> getStatus(site).getMemberId())).allMatch(memberId -> memberId > 3);
+    }
+
+    @Test
+    void survivorGetsTheMapOfALostExecutorFromAStartingNode() {
+        ScriptedCluster large = ScriptedCluster.startWithGroup();
+        List<Runnable> restarts = Stream.of(A, B, C).map(site -> large.getMachine(site).getData().wipeDisks()).toList();
+        Runnable heal = large.isolateSites(E);
+        large.runFor(2 * LEASE_NANOS);
+        recovery.getDeclareLostBuilder().addMemberIds(1);
+        assertThat(large.changeMembership(D, recovery)).isNull();
+        restarts.getFirst().run();
+        large.runUntil(() -> large.getMachine(A).getData().getMemberId() > 5);
+        var _ = large.getMachine(D).killProcess();
+
+        heal.run();
+        large.runFor(25 * LEASE_NANOS);
+
+        NodeStatus survivor = Objects.requireNonNull(large.getMachine(E).getStatus());
+        assertThat(survivor.getConflictingMapAddressesList()).isEmpty();
+        assertThat(survivor.getShardMapVersion()).isGreaterThan(1);
     }
 
     /** The first change only lets the starting node go on without the lost members. */

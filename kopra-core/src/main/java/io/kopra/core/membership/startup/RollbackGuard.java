@@ -113,6 +113,18 @@ public final class RollbackGuard {
                 frame,
                 topology.getShardMap(),
                 createReport(memberId).setQuery(query).setFallbackState(fallbackState.get()));
+        requestMapIfOrphaned(frame);
+    }
+
+    /** If the executor of a recovery is lost, only starting nodes may have its map, and those send a map only in an answer. */
+    private void requestMapIfOrphaned(Frame frame) {
+        if (frame.getSenderRunId() == 0
+                && frame.getSenderMemberId() != ShardRecords.NO_MEMBER
+                && AttachedMaps.isFromOtherBranch(frame, topology.getShardMap())
+                && !topology.isMapActive(runtime.getNowNanos())) {
+            Handshake.Builder query = Handshake.newBuilder().setProgressQuery(ProgressQuery.newBuilder().setRunId(getRunId()));
+            messenger.sendToAddress(frame.getSenderAddress(), NodeMessage.newBuilder().setHandshake(query).build());
+        }
     }
 
     private void handleReport(Frame frame, ProgressReport report) {

@@ -181,7 +181,9 @@ public final class StartupCheck {
     public String describeWait() {
         List<String> silentNames =
                 listSilentPeers().stream().map(Member::getNodeName).toList();
-        if (hasUnrecoverableLoss) {
+        if (hasOtherAddress()) {
+ return "The shard map has another address for it. Run `kopra node set-address`";
+} else if (hasUnrecoverableLoss) {
             return "Its disk lacks WAL batches that this host has synced, and no other site has them."
                     + " Put the latest data back, or run `kopra node force-start`";
         } else if (isFinished) {
@@ -407,6 +409,10 @@ public final class StartupCheck {
             return;
         }
         for (Member peer : listPeers()) {
+            if (hasOtherAddress()) {
+                requestShardMap(peer.getAddress());
+                continue;
+            }
             ProgressQuery.Builder query = ProgressQuery.newBuilder()
                     .setRunId(runId)
                     .setMemberId(getMemberId())
@@ -441,8 +447,14 @@ public final class StartupCheck {
                 address, shardMap, Handshake.newBuilder().setProgressQuery(ProgressQuery.getDefaultInstance()));
     }
 
+    /** A process at the map's address may still run as this member, so this one must not announce a restart. */
+    private boolean hasOtherAddress() {
+        Member member = ShardRecords.findMemberById(shardMap, getMemberId());
+        return member != null && !member.getAddress().equals(runtime.settings().address());
+    }
+
     private void passIfComplete() {
-        if (isFinished || hasUnrecoverableLoss) {
+        if (isFinished || hasUnrecoverableLoss || hasOtherAddress()) {
             return;
         }
         abandonSilentPeersIfForced();

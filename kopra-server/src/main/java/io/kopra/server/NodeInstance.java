@@ -264,7 +264,7 @@ final class NodeInstance {
                 && !addresses.contains(config.network().address())
                 && !addresses.contains(config.network().previousAddress())) {
             throw new IOException(("The data directory %s belongs to cluster %s, where node %s has address %s, not %s."
-                    + " If the node has moved, set previous_address")
+                            + " If the node has moved, set previous_address")
                     .formatted(
                             config.storage().dataDirectory(),
                             shardMap.getClusterId(),

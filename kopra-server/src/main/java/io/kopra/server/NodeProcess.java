@@ -1,7 +1,7 @@
 package io.kopra.server;
 
-import io.kopra.server.launch.SiblingProcesses;
 import io.kopra.server.config.NodeConfig;
+import io.kopra.server.launch.SiblingProcesses;
 import io.kopra.server.metrics.LogFormatter;
 import io.kopra.server.procedure.Installation;
 import io.kopra.server.scheduling.BackgroundScheduler;

@@ -1,12 +1,11 @@
 package io.kopra.server;
 
-import io.kopra.server.config.NodeMembers;
-import java.util.List;
 import com.google.common.io.Closer;
 import io.kopra.api.Procedure;
 import io.kopra.client.config.TlsFiles;
 import io.kopra.core.wire.Compression;
 import io.kopra.server.config.NodeConfig;
+import io.kopra.server.config.NodeMembers;
 import io.kopra.server.metrics.HttpEndpoint;
 import io.kopra.server.metrics.NodeMetrics;
 import io.kopra.server.metrics.NodeMonitor;
@@ -21,6 +20,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -69,8 +69,8 @@ final class NodeResources implements Closeable {
     }
 
     List<String> getSiblingAddresses() {
- return siblingAddresses;
-}
+        return siblingAddresses;
+    }
 
     NodeMonitor getMonitor() {
         return monitor;

@@ -1,6 +1,5 @@
 package io.kopra.server;
 
-import io.kopra.server.launch.SiblingProcesses;
 import static io.kopra.server.Fixtures.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.gson.JsonParser;
 import io.kopra.server.config.NodeConfig;
+import io.kopra.server.launch.SiblingProcesses;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import java.net.Socket;

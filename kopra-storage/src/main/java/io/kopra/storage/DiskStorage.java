@@ -1,10 +1,10 @@
 package io.kopra.storage;
 
-import io.kopra.storage.groupstore.StoreStatistics;
 import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.storage.groupstore.GroupStore;
+import io.kopra.storage.groupstore.StoreStatistics;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -126,7 +126,10 @@ public final class DiskStorage implements Storage, Closeable {
         try {
             DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(
                     new FreeSpaceEstimator(
-                            store.index(), directory.createStoreDirectory(), settings.diskReserveBytes(), directory.getSharingMemberCount()),
+                            store.index(),
+                            directory.createStoreDirectory(),
+                            settings.diskReserveBytes(),
+                            directory.getSharingMemberCount()),
                     settings.diskReserveBytes());
             diskSpace.refreshState();
             StorageEngine engine = StorageEngine.open(

@@ -25,7 +25,8 @@ public final class MemberDirectories {
         if (!names.contains(COUNT_FILE)) {
             return names.contains(DataDirectory.FORMAT_FILE) ? OptionalInt.of(1) : OptionalInt.empty();
         }
-        Integer count = Ints.tryParse(Files.readString(nodeDirectory.resolve(COUNT_FILE)).strip());
+        Integer count = Ints.tryParse(
+                Files.readString(nodeDirectory.resolve(COUNT_FILE)).strip());
         if (count == null || count < 2) {
             throw new IOException(nodeDirectory.resolve(COUNT_FILE) + " does not hold a member count of at least 2");
         }
@@ -36,9 +37,8 @@ public final class MemberDirectories {
     public static void requireMemberCount(Path nodeDirectory, int memberCount) throws IOException {
         OptionalInt existingCount = readMemberCount(nodeDirectory);
         if (existingCount.orElse(memberCount) != memberCount) {
-            throw new IOException(
-                    "member_count is %d, but the data directory %s has %d. To change it, replace the node"
-                            .formatted(memberCount, nodeDirectory, existingCount.getAsInt()));
+            throw new IOException("member_count is %d, but the data directory %s has %d. To change it, replace the node"
+                    .formatted(memberCount, nodeDirectory, existingCount.getAsInt()));
         }
         if (existingCount.isEmpty() && memberCount > 1) {
             DurableFiles.createDirectories(nodeDirectory.toAbsolutePath(), DataDirectory.OWNER_ONLY);

@@ -1,6 +1,5 @@
 package io.kopra.cli.admin;
 
-import java.util.LinkedHashSet;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
@@ -20,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -142,7 +142,8 @@ public final class ClusterInitializer {
             members.add(result.member());
             Objects.requireNonNullElse(result.value(), NodeStatus.getDefaultInstance())
                     .getSiblingAddressesList()
-                    .forEach(address -> members.add(result.member().toBuilder().setAddress(address).build()));
+                    .forEach(address -> members.add(
+                            result.member().toBuilder().setAddress(address).build()));
         }
         return List.copyOf(members);
     }

@@ -1,8 +1,5 @@
 package io.kopra.cli.admin;
 
-import io.kopra.core.model.MemberNames;
-import java.util.function.Predicate;
-import java.util.Collections;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
@@ -10,14 +7,17 @@ import io.kopra.api.proto.Site;
 import io.kopra.client.AdminClient;
 import io.kopra.client.AdminClient.NodeResult;
 import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.model.MemberNames;
 import io.kopra.core.model.ShardRecords;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -137,7 +137,11 @@ public record ClusterStatus(
         List<NodeSummary> siteNodes = nodes.stream()
                 .filter(node -> node.site().equals(site.getName()))
                 .toList();
-        return new SiteSummary(site.getName(), site.getIsWitnessOnly(), countNodes(siteNodes, _ -> true), countNodes(siteNodes, NodeSummary::isLive));
+        return new SiteSummary(
+                site.getName(),
+                site.getIsWitnessOnly(),
+                countNodes(siteNodes, _ -> true),
+                countNodes(siteNodes, NodeSummary::isLive));
     }
 
     private static long sumStatuses(List<NodeResult<NodeStatus>> results, ToLongFunction<NodeStatus> getCount) {
@@ -151,7 +155,8 @@ public record ClusterStatus(
     /** Counts the nodes whose members all match {@code filter}. */
     private static int countNodes(List<NodeSummary> members, Predicate<NodeSummary> filter) {
         Map<String, Boolean> matchesByNode = members.stream()
-                .collect(Collectors.toMap(member -> MemberNames.getNodeName(member.name()), filter::test, Boolean::logicalAnd));
+                .collect(Collectors.toMap(
+                        member -> MemberNames.getNodeName(member.name()), filter::test, Boolean::logicalAnd));
         return Collections.frequency(matchesByNode.values(), true);
     }
 }

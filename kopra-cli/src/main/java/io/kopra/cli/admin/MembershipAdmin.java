@@ -183,7 +183,10 @@ public final class MembershipAdmin {
         }
         requireOwnAddress(status, address);
         List<Member> members = new ArrayList<>();
-        members.add(Member.newBuilder().setNodeName(status.getNodeName()).setAddress(address).build());
+        members.add(Member.newBuilder()
+                .setNodeName(status.getNodeName())
+                .setAddress(address)
+                .build());
         for (String siblingAddress : status.getSiblingAddressesList()) {
             members.addAll(fetchNewMembers(view, siblingAddress));
         }

@@ -122,8 +122,8 @@ record ClusterDirectory(Path root) {
     void writeConfigs(ClusterState state) throws IOException {
         for (LocalNode node : state.topology().getNodes()) {
             if (state.topology().getMemberIndex(node) == 0) {
- writeNodeConfig(state, node);
-}
+                writeNodeConfig(state, node);
+            }
         }
         Map<String, Map<String, String>> dialAddresses = new LinkedHashMap<>();
         for (String site : state.topology().getSiteNames()) {

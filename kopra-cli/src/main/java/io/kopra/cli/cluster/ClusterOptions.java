@@ -20,7 +20,8 @@ public final class ClusterOptions {
     @Option(
             names = "--members-per-node",
             paramLabel = "N",
-            description = "Processes of each node. Default: 1, or with 16 or more cores one for every three of a node's share.")
+            description =
+                    "Processes of each node. Default: 1, or with 16 or more cores one for every three of a node's share.")
     public @Nullable Integer membersPerNode;
 
     /** Whether a new cluster's default for {@link #membersPerNode} follows the machine. Otherwise it is 1. */

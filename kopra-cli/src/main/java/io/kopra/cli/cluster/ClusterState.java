@@ -46,7 +46,11 @@ record ClusterState(Topology topology, PortPlan ports, Conditions conditions, Re
     ClusterState withOptions(ClusterOptions options) {
         topology.requireCompatibleOptions(options);
         Topology.requireSameValue("--base-port", options.basePort, ports.basePort());
-        return new ClusterState(topology, ports, conditions.withOptions(options), resources.withOptions(options, topology.membersPerNode()));
+        return new ClusterState(
+                topology,
+                ports,
+                conditions.withOptions(options),
+                resources.withOptions(options, topology.membersPerNode()));
     }
 
     ClusterState withTopology(Topology newTopology) {
@@ -69,6 +73,9 @@ record ClusterState(Topology topology, PortPlan ports, Conditions conditions, Re
         NodeJvm share = NodeJvm.computeForSharedMachine(topology.getNodes().size());
         return resources.nodeMemoryMib() == 0
                 ? share
-                : new NodeJvm(((long) resources.nodeMemoryMib() << 20) / topology.membersPerNode(), share.processorCount(), share.sharesProcessor());
+                : new NodeJvm(
+                        ((long) resources.nodeMemoryMib() << 20) / topology.membersPerNode(),
+                        share.processorCount(),
+                        share.sharesProcessor());
     }
 }

@@ -1,12 +1,12 @@
 package io.kopra.cli.cluster;
 
-import io.kopra.storage.MemberDirectories;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.kopra.cli.Main;
 import io.kopra.cli.cluster.ManagedProcess.Signal;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.client.ClientConfig;
+import io.kopra.storage.MemberDirectories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -285,7 +285,8 @@ public final class LocalCluster {
     }
 
     private void startNode(ClusterState state, LocalNode node) throws IOException {
-        MemberDirectories.requireMemberCount(getDataDirectory(node.getNodeName()), state.topology().membersPerNode());
+        MemberDirectories.requireMemberCount(
+                getDataDirectory(node.getNodeName()), state.topology().membersPerNode());
         List<String> extraOptions = new ArrayList<>(state.resources().javaOptions());
         extraOptions.add("-Djava.io.tmpdir=" + directory.createTemporaryDirectory(node.name()));
         directory
@@ -296,7 +297,7 @@ public final class LocalCluster {
                         "start",
                         "--config",
                         getNodeConfigFile(node.getNodeName()).toString(),
- "--member-index=" + state.topology().getMemberIndex(node)));
+                        "--member-index=" + state.topology().getMemberIndex(node)));
     }
 
     private ClusterStartup createStartup(ClusterState state) throws IOException {

@@ -1,12 +1,12 @@
 package io.kopra.cli.cluster;
 
-import io.kopra.server.config.NodeMembers;
-import io.kopra.core.model.MemberNames;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.kopra.api.Shards;
 import io.kopra.cli.admin.ClusterInitializer;
 import io.kopra.cli.framework.CommandException;
+import io.kopra.core.model.MemberNames;
+import io.kopra.server.config.NodeMembers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -22,7 +22,12 @@ import org.jspecify.annotations.Nullable;
  * @param addedNodeNames the spare slots that have become nodes since then
  */
 record Topology(
-        int siteCount, int nodesPerSite, int membersPerNode, Set<String> witnessOnlySites, int shardCount, List<String> addedNodeNames) {
+        int siteCount,
+        int nodesPerSite,
+        int membersPerNode,
+        Set<String> witnessOnlySites,
+        int shardCount,
+        List<String> addedNodeNames) {
     static final List<String> SITE_NAMES = List.of("a", "b", "c", "d", "e");
 
     private static final int MAX_NODES_PER_SITE = 100;
@@ -67,7 +72,8 @@ record Topology(
                 "--nodes-per-site must be from 1 to %s, but is %s",
                 MAX_NODES_PER_SITE,
                 nodesPerSite);
-        int membersPerNode = chooseMemberCount(options, siteCount * nodesPerSite, Runtime.getRuntime().availableProcessors());
+        int membersPerNode = chooseMemberCount(
+                options, siteCount * nodesPerSite, Runtime.getRuntime().availableProcessors());
         checkArgument(
                 shardCount >= nodesPerSite * membersPerNode && shardCount <= ClusterInitializer.Layout.MAX_SHARD_COUNT,
                 "--shards must be from %s to %s, but is %s",
@@ -80,7 +86,8 @@ record Topology(
                 "--witness-only must name a minority of the %s sites, but names %s",
                 siteCount,
                 witnessOnlySites);
-        Topology topology = new Topology(siteCount, nodesPerSite, membersPerNode, witnessOnlySites, shardCount, List.of());
+        Topology topology =
+                new Topology(siteCount, nodesPerSite, membersPerNode, witnessOnlySites, shardCount, List.of());
         witnessOnlySites.forEach(topology::requireSite);
         return topology;
     }
@@ -148,7 +155,9 @@ record Topology(
                     nodeNames);
         }
         return getNodes().stream()
-                .filter(node -> targets.contains(node.site()) || targets.contains(node.getNodeName()) || targets.contains(node.name()))
+                .filter(node -> targets.contains(node.site())
+                        || targets.contains(node.getNodeName())
+                        || targets.contains(node.name()))
                 .toList();
     }
 

@@ -1,8 +1,5 @@
 package io.kopra.cli.command;
 
-import io.kopra.core.model.MemberNames;
-import java.util.Collection;
-import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.kopra.api.proto.LostMembers;
@@ -23,7 +20,10 @@ import io.kopra.cli.framework.Terminal;
 import io.kopra.cli.framework.Text;
 import io.kopra.client.AdminClient;
 import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.model.MemberNames;
 import io.kopra.core.model.ShardRecords;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -134,7 +134,9 @@ public final class NodeCommand {
         return names.stream()
                 .flatMap(name -> {
                     List<Member> members = MemberNames.findMembers(view.shardMap(), name);
-                    return members.isEmpty() ? Stream.of(name) : members.stream().map(Member::getNodeName);
+                    return members.isEmpty()
+                            ? Stream.of(name)
+                            : members.stream().map(Member::getNodeName);
                 })
                 .distinct()
                 .toList();
@@ -174,7 +176,8 @@ public final class NodeCommand {
         @Option(names = "--wait", description = "Return when the shards have moved. --timeout does not limit that.")
         boolean waits;
 
-        abstract List<MembershipChange.Builder> createChanges(MembershipAdmin admin, View view) throws InterruptedException;
+        abstract List<MembershipChange.Builder> createChanges(MembershipAdmin admin, View view)
+                throws InterruptedException;
 
         /** Returns a line for each argument that the change leaves out. */
         List<String> describeSkippedArguments(View view) {
@@ -215,7 +218,8 @@ public final class NodeCommand {
                     view.shardMap().getSitesList().stream().map(Site::getName).toList();
             checkArgument(siteNames.contains(siteName), "Unknown site '%s'; the sites are %s", siteName, siteNames);
             return admin.fetchNewMembers(view, address).stream()
-                    .map(member -> MembershipChange.newBuilder().setAdd(member.toBuilder().setSite(siteNames.indexOf(siteName))))
+                    .map(member -> MembershipChange.newBuilder()
+                            .setAdd(member.toBuilder().setSite(siteNames.indexOf(siteName))))
                     .toList();
         }
     }
@@ -271,7 +275,8 @@ public final class NodeCommand {
                                         .setNewAddress(added.getAddress()))
                                 : change.setAdd(added.toBuilder().setSite(site)));
             }
-            remaining.forEach(member -> changes.add(MembershipChange.newBuilder().setDecommission(member.getNodeName())));
+            remaining.forEach(
+                    member -> changes.add(MembershipChange.newBuilder().setDecommission(member.getNodeName())));
             return changes;
         }
     }
@@ -290,18 +295,24 @@ public final class NodeCommand {
             if (!members.getFirst().getNodeName().equals(nodeName)) {
                 throw new CommandException(
                         "INVALID_REQUEST",
-                        "The node at %s is %s, not %s".formatted(address, members.getFirst().getNodeName(), nodeName));
+                        "The node at %s is %s, not %s"
+                                .formatted(address, members.getFirst().getNodeName(), nodeName));
             }
             for (Member moved : members) {
                 Member member = ShardRecords.findMemberByName(view.shardMap(), moved.getNodeName());
-                if (member != null && !member.getAddress().equals(moved.getAddress()) && view.hasData(member)
+                if (member != null
+                        && !member.getAddress().equals(moved.getAddress())
+                        && view.hasData(member)
                         && view.getStatus(member).getAddress().equals(member.getAddress())) {
                     throw new CommandException(
                             "INVALID_REQUEST",
-                            "Node %s still runs at %s; stop it first".formatted(member.getNodeName(), member.getAddress()));
+                            "Node %s still runs at %s; stop it first"
+                                    .formatted(member.getNodeName(), member.getAddress()));
                 }
             }
-            return members.stream().map(member -> MembershipChange.newBuilder().setSetAddress(member)).toList();
+            return members.stream()
+                    .map(member -> MembershipChange.newBuilder().setSetAddress(member))
+                    .toList();
         }
     }
 
@@ -439,7 +450,8 @@ public final class NodeCommand {
         @Override
         List<String> describeSkippedArguments(View view) {
             return view.shardMap().getMembersList().stream()
-                    .filter(member -> expandNames(view, lostNames).contains(member.getNodeName()) && view.hasData(member))
+                    .filter(member ->
+                            expandNames(view, lostNames).contains(member.getNodeName()) && view.hasData(member))
                     .map(member ->
                             "Node %s answers with its data, so it is not declared lost. To give that data up, stop the node first"
                                     .formatted(member.getNodeName()))
@@ -449,7 +461,8 @@ public final class NodeCommand {
         /** A member that is neither reachable nor lost may hold a newer map or later commits than any that answers. */
         private Set<Integer> findLostIds(View view) {
             Set<Integer> lostIds = new TreeSet<>();
-            boolean isRepeat = expandNames(view, lostNames).stream().anyMatch(name -> isJoiningRecovery(view.shardMap(), name));
+            boolean isRepeat =
+                    expandNames(view, lostNames).stream().anyMatch(name -> isJoiningRecovery(view.shardMap(), name));
             for (String name : expandNames(view, lostNames)) {
                 Member member = ShardRecords.findMemberByName(view.shardMap(), name);
                 if (member != null && isRepeat && view.hasData(member) && member.getAdmissionToken() != 0) {

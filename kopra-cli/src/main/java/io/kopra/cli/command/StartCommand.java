@@ -1,22 +1,22 @@
 package io.kopra.cli.command;
 
-import io.kopra.storage.MemberDirectories;
-import io.kopra.server.launch.StartOptions;
-import io.kopra.server.launch.SiblingProcesses;
-import io.kopra.server.config.NodeMembers;
-import io.kopra.core.model.MemberNames;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
+import io.kopra.core.model.MemberNames;
 import io.kopra.server.NodeProcess;
 import io.kopra.server.config.NodeConfig;
+import io.kopra.server.config.NodeMembers;
+import io.kopra.server.launch.SiblingProcesses;
+import io.kopra.server.launch.StartOptions;
+import io.kopra.storage.MemberDirectories;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -47,7 +47,8 @@ public final class StartCommand implements KopraCommand {
                 configFile);
         int memberCount = StartOptions.chooseMemberCount(config);
         NodeConfig node = config.toBuilder()
-                .setMembers(new NodeConfig.MembersConfig(memberCount, config.members().portStep()))
+                .setMembers(new NodeConfig.MembersConfig(
+                        memberCount, config.members().portStep()))
                 .build();
         var _ = NodeMembers.selectMember(node, memberCount - 1); // Checks the highest ports.
         NodeConfig member = NodeMembers.selectMember(node, Objects.requireNonNullElse(memberIndex, 0));

@@ -1,12 +1,11 @@
 package io.kopra.cli.deploy;
 
-import io.kopra.server.config.NodeMembers;
-import com.google.common.net.InetAddresses;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.client.ClientConfig;
 import io.kopra.client.config.Addresses;
 import io.kopra.client.config.TlsFiles;
 import io.kopra.server.config.NodeConfig;
+import io.kopra.server.config.NodeMembers;
 import io.kopra.server.security.CertificateAuthority;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -103,7 +102,8 @@ public record Deployment(Path root) {
         if (!address.equals(node.address())) {
             throw new CommandException(
                     "CLUSTER_MISMATCH",
-                    "%s has the address %s; give the node at %s a new name, or change `address` in that file".formatted(file, address, node.address()));
+                    "%s has the address %s; give the node at %s a new name, or change `address` in that file"
+                            .formatted(file, address, node.address()));
         }
     }
 

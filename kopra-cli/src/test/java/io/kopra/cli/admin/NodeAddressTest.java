@@ -46,7 +46,8 @@ class NodeAddressTest {
             assertThatThrownBy(() -> membership.fetchNewMembers(view, alias)).hasMessageContaining(address);
             assertThatThrownBy(initializer::initializeCluster).hasMessageContaining(address);
 
-            assertThat(membership.fetchNewMembers(view, address).getFirst().getNodeName()).isEqualTo("a1");
+            assertThat(membership.fetchNewMembers(view, address).getFirst().getNodeName())
+                    .isEqualTo("a1");
             assertThat(admin.getStatus(address, TIMEOUT).join().getState()).isEqualTo(NodeState.EMPTY);
         }
     }

@@ -37,8 +37,10 @@ class SeveralMembersTest {
 
     @Test
     void defaultCountFollowsTheMachineUnlessDataExists() throws IOException {
-        NodeConfig config = NodeConfig.newBuilder("a1", "a1.invalid:7400", directory).build();
-        NodeConfig loopbackConfig = NodeConfig.newBuilder("a1", "127.0.0.1:7400", directory).build();
+        NodeConfig config =
+                NodeConfig.newBuilder("a1", "a1.invalid:7400", directory).build();
+        NodeConfig loopbackConfig =
+                NodeConfig.newBuilder("a1", "127.0.0.1:7400", directory).build();
 
         assertThat(NodeMembers.chooseMemberCount(config, 15, 128 * GIB)).isEqualTo(1);
         assertThat(NodeMembers.chooseMemberCount(config, 32, 128 * GIB)).isEqualTo(8);
@@ -50,7 +52,8 @@ class SeveralMembersTest {
 
     @Test
     void nodeWithTwoMembersIsInitializedStoppedAndMovedAsOne() throws Exception {
-        int port = PortPlan.chooseFreePlan(Topology.createTopology(new ClusterOptions())).basePort();
+        int port = PortPlan.chooseFreePlan(Topology.createTopology(new ClusterOptions()))
+                .basePort();
         Deployment deployment = new Deployment(directory.resolve("deployment"));
         deployment.renderFiles(new HostsFile(
                 List.of(
@@ -72,14 +75,18 @@ class SeveralMembersTest {
         cli.runJson("put", "group", "key", "first-value").requireSuccess();
         cli.waitUntilFullyReplicated();
         assertThat(listMemberIds(cli)).containsExactly(1, 2, 3, 4);
-        assertThat(cli.runJson("status").requireSuccess().get("live_node_count").getAsInt()).isEqualTo(3);
+        assertThat(cli.runJson("status").requireSuccess().get("live_node_count").getAsInt())
+                .isEqualTo(3);
 
         List<ProcessHandle> siblings = node.children().toList();
         node.toHandle().destroy();
         assertThat(node.waitFor()).isZero();
         assertThat(siblings).hasSize(1).noneMatch(ProcessHandle::isAlive);
 
-        config.toBuilder().setMembers(new NodeConfig.MembersConfig(3, 1)).build().writeFile(configFile);
+        config.toBuilder()
+                .setMembers(new NodeConfig.MembersConfig(3, 1))
+                .build()
+                .writeFile(configFile);
         TestClusters.runNode(configFile).requireError(1, "IO_ERROR", "member_count is 3");
 
         String newAddress = "127.0.0.1:" + (port + 4);
@@ -92,7 +99,11 @@ class SeveralMembersTest {
         cli.runJson("node", "set-address", "a1", newAddress).requireSuccess();
         cli.waitUntilFullyReplicated();
         assertThat(listMemberIds(cli)).containsExactly(1, 2, 3, 4);
-        assertThat(cli.runJson("get", "group", "key").requireSuccess().get("value").getAsString()).isEqualTo("first-value");
+        assertThat(cli.runJson("get", "group", "key")
+                        .requireSuccess()
+                        .get("value")
+                        .getAsString())
+                .isEqualTo("first-value");
 
         movedNode.children().forEach(ProcessHandle::destroyForcibly);
         assertThat(movedNode.waitFor()).isNotZero();

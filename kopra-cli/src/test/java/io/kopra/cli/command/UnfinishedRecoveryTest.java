@@ -47,7 +47,8 @@ class UnfinishedRecoveryTest {
                 new AdminClient(new ClientConfig("c", Map.of("c", List.of("c1.invalid:1")), null, Map.of()))) {
             MembershipAdmin admin = new MembershipAdmin(client, Duration.ZERO);
 
-            assertThatThrownBy(() -> replace.createChanges(admin, view)).hasMessageContaining("`kopra node recover c1`");
+            assertThatThrownBy(() -> replace.createChanges(admin, view))
+                    .hasMessageContaining("`kopra node recover c1`");
             assertThatThrownBy(() -> decommission.createChanges(admin, view))
                     .hasMessageContaining("`kopra node recover c1`");
             assertThatCode(() -> NodeCommand.checkRecoveryIsUnaffected(view, "a1"))
@@ -71,7 +72,10 @@ class UnfinishedRecoveryTest {
 
             command.acceptsDataLoss = true;
 
-            assertThat(command.createChanges(admin, view).getFirst().getDeclareLost().getMemberIdsList())
+            assertThat(command.createChanges(admin, view)
+                            .getFirst()
+                            .getDeclareLost()
+                            .getMemberIdsList())
                     .isEmpty();
         }
     }
@@ -97,7 +101,10 @@ class UnfinishedRecoveryTest {
                 new AdminClient(new ClientConfig("c", Map.of("c", List.of("c1.invalid:1")), null, Map.of()))) {
             MembershipAdmin admin = new MembershipAdmin(client, Duration.ZERO);
 
-            assertThat(command.createChanges(admin, view).getFirst().getDeclareLost().getMemberIdsList())
+            assertThat(command.createChanges(admin, view)
+                            .getFirst()
+                            .getDeclareLost()
+                            .getMemberIdsList())
                     .isEmpty();
             assertThat(command.describeSkippedArguments(view))
                     .singleElement()

@@ -316,7 +316,8 @@ public final class Messenger {
 
     private RecentMaps getRecentMaps() {
         RecentMaps maps = topology.getRecentMaps();
-        maps.removeBasesReplacedBefore(runtime.getNowNanos() - runtime.intervals().leaseNanos());
+        maps.removeBasesReplacedBefore(
+                runtime.getNowNanos() - runtime.intervals().leaseNanos());
         return maps;
     }
 

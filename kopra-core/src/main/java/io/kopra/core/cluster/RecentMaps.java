@@ -56,7 +56,8 @@ final class RecentMaps {
             frame.setShardMapBaseVersion(base.getKey())
                     .setShardMap(encodingsByBaseVersion.computeIfAbsent(
                             base.getKey(),
-                            _ -> MapDeltas.computeDelta(base.getValue().shardMap(), current).toByteString()));
+                            _ -> MapDeltas.computeDelta(base.getValue().shardMap(), current)
+                                    .toByteString()));
         }
     }
 

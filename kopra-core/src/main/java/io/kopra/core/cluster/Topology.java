@@ -1,6 +1,5 @@
 package io.kopra.core.cluster;
 
-import com.google.protobuf.ByteString;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
@@ -85,7 +84,9 @@ public final class Topology {
                 peers[peerSite] = peersById.computeIfAbsent(record.getMemberIds(peerSite), id -> {
                     Member member = Objects.requireNonNull(membersById.get(id));
                     Peer previous = previousPeers.get(id);
-                    return previous != null && previous.getMember().getAddress().equals(member.getAddress()) ? previous : new Peer(member, nowNanos);
+                    return previous != null && previous.getMember().getAddress().equals(member.getAddress())
+                            ? previous
+                            : new Peer(member, nowNanos);
                 });
             }
         }

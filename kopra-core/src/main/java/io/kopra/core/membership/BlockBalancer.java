@@ -178,12 +178,17 @@ final class BlockBalancer {
                         // Every unassigned block moves, so only its receiver needs a choice.
                         .limit(donor.equals(unassigned) ? 1 : Long.MAX_VALUE)
                         .flatMap(block -> receivers.stream()
-                                .filter(receiver -> receiver.shardCount < (donor.equals(unassigned) ? maxSize : meanSize))
+                                .filter(receiver ->
+                                        receiver.shardCount < (donor.equals(unassigned) ? maxSize : meanSize))
                                 .map(receiver -> createTransfer(
-                                        donor, receiver, block.getKey(), block.getValue().cardinality()))))
+                                        donor,
+                                        receiver,
+                                        block.getKey(),
+                                        block.getValue().cardinality()))))
                 .min(Comparator.comparingDouble(this::computeCost))
                 .orElseThrow();
-        for (int shard : getBlock(transfer).stream().limit(transfer.shardCount()).toArray()) {
+        for (int shard :
+                getBlock(transfer).stream().limit(transfer.shardCount()).toArray()) {
             transfer.donor().flipShard(transfer.key(), shard);
             transfer.receiver().flipShard(transfer.key(), shard);
         }

@@ -1,12 +1,10 @@
 package io.kopra.core.membership;
 
-import io.kopra.core.model.TargetShards;
-import java.util.Objects;
-import java.util.TreeMap;
 import com.google.common.collect.Lists;
 import com.google.common.math.IntMath;
 import io.kopra.api.proto.Member;
 import io.kopra.core.model.MemberNames;
+import io.kopra.core.model.TargetShards;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -14,6 +12,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -56,7 +56,8 @@ final class BlockLayout {
                 .stream()
                 .map(BlockLayout::groupByNode)
                 .toList();
-        // The members of one node fail together, so spreading among them would gain nothing. Each is in its own slice of the shards.
+        // The members of one node fail together, so spreading among them would gain nothing. Each is in its own slice
+        // of the shards.
         int sliceCount =
                 nodesBySite.stream().flatMap(List::stream).mapToInt(List::size).reduce(0, IntMath::gcd);
         Map<Integer, BitSet> shardsByMemberId = new HashMap<>();
@@ -67,7 +68,8 @@ final class BlockLayout {
                 targets.add(new ArrayList<>());
                 for (int index = slice; index < members.size(); index += sliceCount) {
                     targets.getLast()
-                            .add(shardsByMemberId.computeIfAbsent(members.get(index).getMemberId(), _ -> new BitSet()));
+                            .add(shardsByMemberId.computeIfAbsent(
+                                    members.get(index).getMemberId(), _ -> new BitSet()));
                 }
             }
             int firstShard = slice * shardCount / sliceCount;

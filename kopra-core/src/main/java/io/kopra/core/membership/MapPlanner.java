@@ -1,18 +1,18 @@
 package io.kopra.core.membership;
 
-import io.kopra.core.model.TargetShards;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.BitSet;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.TargetShards;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -246,8 +246,7 @@ final class MapPlanner {
                 || ShardMaps.countPendingMoves(editor.buildMap()) > 0) {
             return;
         }
-        BlockLayout.assignShards(
-                        members.stream().filter(MapPlanner::isOwner).toList(), shardMap.getShardsCount())
+        BlockLayout.assignShards(members.stream().filter(MapPlanner::isOwner).toList(), shardMap.getShardsCount())
                 .forEach(owner -> editor.updateMember(owner.toBuilder()));
         editor.markBlockLayout();
     }

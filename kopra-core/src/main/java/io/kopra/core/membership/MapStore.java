@@ -1,10 +1,5 @@
 package io.kopra.core.membership;
 
-import io.kopra.core.environment.Lane;
-import io.kopra.core.proto.MapNotice;
-import io.kopra.core.proto.MembershipMessage;
-import io.kopra.core.proto.NodeMessage;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.KopraException;
@@ -24,16 +19,20 @@ import io.kopra.api.proto.Writes;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Environment;
+import io.kopra.core.environment.Lane;
 import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.MapTransitions;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Call;
+import io.kopra.core.proto.MapNotice;
+import io.kopra.core.proto.MembershipMessage;
+import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.runtime.NodeRuntime;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -202,14 +201,16 @@ final class MapStore {
                     .filter(memberId -> memberId != topology.getMemberId())
                     .toList();
             if (!memberIds.isEmpty()) {
-                messenger.sendToMember(memberIds.getFirst(), Lane.CONTROL, createNotice(memberIds.subList(1, memberIds.size())));
+                messenger.sendToMember(
+                        memberIds.getFirst(), Lane.CONTROL, createNotice(memberIds.subList(1, memberIds.size())));
             }
         }
     }
 
     static NodeMessage createNotice(List<Integer> subtreeMemberIds) {
         return NodeMessage.newBuilder()
-                .setMembership(MembershipMessage.newBuilder().setMapNotice(MapNotice.newBuilder().addAllSubtreeMemberIds(subtreeMemberIds)))
+                .setMembership(MembershipMessage.newBuilder()
+                        .setMapNotice(MapNotice.newBuilder().addAllSubtreeMemberIds(subtreeMemberIds)))
                 .build();
     }
 

@@ -1,10 +1,7 @@
 package io.kopra.core.membership;
 
-import io.kopra.api.proto.ShardMap;
-import java.util.Set;
-import java.util.stream.IntStream;
-import java.util.Comparator;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.membership.copy.MembershipSender;
@@ -15,12 +12,15 @@ import io.kopra.core.proto.MemberProbe;
 import io.kopra.core.proto.MemberReport;
 import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.runtime.NodeRuntime;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The controller's view of all members. It probes them, since most are not its peers and send it no heartbeats. */
 final class MemberMonitor {
@@ -102,7 +102,8 @@ final class MemberMonitor {
         for (Member member : topology.getShardMap().getMembersList()) {
             MemberView view = getView(member.getMemberId());
             boolean isUnanswered = view.silentSinceNanos != Long.MAX_VALUE;
-            if (view.lastProbeNanos == 0 || nowNanos - view.lastProbeNanos >= (isUnanswered ? retryNanos : intervalNanos)) {
+            if (view.lastProbeNanos == 0
+                    || nowNanos - view.lastProbeNanos >= (isUnanswered ? retryNanos : intervalNanos)) {
                 dueIds.add(member.getMemberId());
                 view.isSilent = isUnanswered;
                 view.lastProbeNanos = nowNanos;
@@ -145,8 +146,8 @@ final class MemberMonitor {
                         .addMemberIds(memberId));
             }
         }
-        probesByRelayId.forEach((relayId, probe) ->
-                sender.sendMessage(relayId, Lane.CONTROL, MembershipMessage.newBuilder().setIndirectProbe(probe)));
+        probesByRelayId.forEach((relayId, probe) -> sender.sendMessage(
+                relayId, Lane.CONTROL, MembershipMessage.newBuilder().setIndirectProbe(probe)));
     }
 
     /** Returns the answering member whose direct link has not failed for the longest time, or the first if none answers. */

@@ -1,6 +1,5 @@
 package io.kopra.core.membership;
 
-import io.kopra.core.proto.MemberProbe;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
@@ -26,9 +25,9 @@ import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.EpochRequest;
 import io.kopra.core.proto.FallbackState;
 import io.kopra.core.proto.Frame;
-import io.kopra.core.proto.IndirectProbe;
 import io.kopra.core.proto.JumpRequest;
 import io.kopra.core.proto.MapNotice;
+import io.kopra.core.proto.MemberProbe;
 import io.kopra.core.proto.MemberReport;
 import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.NodeMessage;
@@ -50,7 +49,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -240,12 +238,18 @@ public final class Membership {
     public void handleMessage(Member sender, MembershipMessage message) {
         switch (message.getKindCase()) {
             case MAP_NOTICE ->
-                message.getMapNotice().getSubtreeMemberIdsList()
-                        .forEach(memberId -> messenger.sendToMember(memberId, Lane.CONTROL, MapStore.createNotice(List.of())));
+                message.getMapNotice()
+                        .getSubtreeMemberIdsList()
+                        .forEach(memberId ->
+                                messenger.sendToMember(memberId, Lane.CONTROL, MapStore.createNotice(List.of())));
             case MEMBER_PROBE -> answerProbe(sender.getMemberId(), message.getMemberProbe());
-            case INDIRECT_PROBE -> probeRelay.relayProbe(sender.getMemberId(), message.getIndirectProbe().getMemberIdsList());
+            case INDIRECT_PROBE ->
+                probeRelay.relayProbe(
+                        sender.getMemberId(), message.getIndirectProbe().getMemberIdsList());
             case MEMBER_REPORT -> handleReport(sender.getMemberId(), message.getMemberReport());
-            case RELAYED_REPORTS -> message.getRelayedReports().getReportsMap()
+            case RELAYED_REPORTS ->
+                message.getRelayedReports()
+                        .getReportsMap()
                         .forEach((memberId, report) -> controller.handleReport(memberId, report, false));
             case COPY_REQUEST -> source.handleRequest(sender, message.getCopyRequest());
             case COPY_REPLY -> handleCopyReply(sender, message.getCopyReply());

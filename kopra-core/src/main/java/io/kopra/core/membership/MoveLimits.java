@@ -13,7 +13,7 @@ final class MoveLimits {
     private static final int MOVING_SHARD_DIVISOR = 16;
 
     /** Keeps a member's copy streams busy between two maps. */
-    private static final int MAX_INCOMING_SHARDS = 32;
+    private static final int MAX_INCOMING_SHARDS = 64;
 
     /** While members exchange shards, each may have this fraction more than its target. */
     private static final double MAX_EXCESS_FRACTION = 0.1;
@@ -46,7 +46,8 @@ final class MoveLimits {
         return receiverIds.size() < Math.ceilDiv(holderIds.size(), MOVING_SHARD_DIVISOR)
                 && incomingCount < MAX_INCOMING_SHARDS
                 && holderIds.count(receiver.getMemberId()) + incomingCount
-                        < receiver.getShardCount() + Math.max(1, (int) (receiver.getShardCount() * MAX_EXCESS_FRACTION));
+                        < receiver.getShardCount()
+                                + Math.max(1, (int) (receiver.getShardCount() * MAX_EXCESS_FRACTION));
     }
 
     /** Returns whether the receiver's disk can take its incoming shards and one more, each of the site's mean size. */

@@ -1,8 +1,5 @@
 package io.kopra.core.membership;
 
-import io.kopra.core.model.MemberNames;
-import io.kopra.core.model.TargetShards;
-import java.util.BitSet;
 import com.google.errorprone.annotations.FormatMethod;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
@@ -12,8 +9,11 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Replacement;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.MemberNames;
 import io.kopra.core.model.ReplicaLimits;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.TargetShards;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -141,7 +141,8 @@ final class OperatorChanges {
 
     private void setAddress(Member node) {
         Member member = getMember(node.getNodeName());
-        Member holder = ShardRecords.findMember(shardMap, other -> other.getAddress().equals(node.getAddress()));
+        Member holder =
+                ShardRecords.findMember(shardMap, other -> other.getAddress().equals(node.getAddress()));
         if (node.getAddress().isEmpty() || (holder != null && !holder.equals(member))) {
             throw createRefusal("The address '%s' is empty, or belongs to another node", node.getAddress());
         }

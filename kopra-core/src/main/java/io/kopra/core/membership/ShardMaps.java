@@ -1,7 +1,5 @@
 package io.kopra.core.membership;
 
-import io.kopra.core.model.TargetShards;
-import java.util.Comparator;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.MembershipChange;
@@ -10,6 +8,8 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.TargetShards;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package io.kopra.core.model;
 
-import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.ShardMap;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -24,7 +24,8 @@ public final class MemberNames {
     /** Returns all members of the node with {@code name}, or else the one member with it. */
     public static List<Member> findMembers(ShardMap shardMap, String name) {
         return shardMap.getMembersList().stream()
-                .filter(member -> member.getNodeName().equals(name) || getNodeName(member.getNodeName()).equals(name))
+                .filter(member -> member.getNodeName().equals(name)
+                        || getNodeName(member.getNodeName()).equals(name))
                 .toList();
     }
 

@@ -1,10 +1,10 @@
 package io.kopra.core.wire;
 
-import io.kopra.core.proto.MapDelta;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.MapDelta;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the shard map that a frame carries. */

@@ -7,6 +7,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.proto.MapDelta;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ public final class MapDeltas {
         }
         Map<Integer, Member> baseMembers = indexMembers(base);
         for (Member member : target.getMembersList()) {
-            if (!member.equals(baseMembers.remove(member.getMemberId()))) {
+            if (!Objects.equals(member, baseMembers.remove(member.getMemberId()))) {
                 changed.addMembers(member);
             }
         }
@@ -30,7 +31,9 @@ public final class MapDeltas {
         for (int index = 0; index < target.getShardsCount(); index++) {
             if (!target.getShards(index).equals(base.getShards(index))) {
                 changesByRecord
-                        .computeIfAbsent(target.getShards(index), record -> delta.addShardChangesBuilder().setRecord(record))
+                        .computeIfAbsent(
+                                target.getShards(index),
+                                record -> delta.addShardChangesBuilder().setRecord(record))
                         .addShards(index);
             }
         }
@@ -41,7 +44,8 @@ public final class MapDeltas {
 
     /** Returns the target of {@code delta}, or null if {@code known} differs from it in a part that {@code delta} omits. */
     public static @Nullable ShardMap applyDelta(ShardMap known, MapDelta delta) {
-        ShardMap.Builder target = delta.getChangedMap().toBuilder().clearMembers().addAllShards(known.getShardsList());
+        ShardMap.Builder target =
+                delta.getChangedMap().toBuilder().clearMembers().addAllShards(known.getShardsList());
         if (target.getEarlierBranchesCount() == 0) {
             target.addAllEarlierBranches(known.getEarlierBranchesList());
         }

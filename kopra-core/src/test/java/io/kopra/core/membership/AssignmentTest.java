@@ -149,8 +149,8 @@ class AssignmentTest {
     private int[] listOwnerIds(int site) {
         int[] ownerIds = new int[SHARD_COUNT];
         listMembers(site)
-                .forEach(member ->
-                        TargetShards.getShards(member).stream().forEach(shard -> ownerIds[shard] = member.getMemberId()));
+                .forEach(member -> TargetShards.getShards(member).stream()
+                        .forEach(shard -> ownerIds[shard] = member.getMemberId()));
         return ownerIds;
     }
 
@@ -186,8 +186,8 @@ class AssignmentTest {
         List<List<String>> names = IntStream.range(0, SHARD_COUNT)
                 .<List<String>>mapToObj(_ -> new ArrayList<>())
                 .toList();
-        members.forEach(member ->
-                TargetShards.getShards(member).stream().forEach(shard -> names.get(shard).add(member.getNodeName())));
+        members.forEach(member -> TargetShards.getShards(member).stream()
+                .forEach(shard -> names.get(shard).add(member.getNodeName())));
         return names;
     }
 

@@ -210,7 +210,8 @@ class MapPlannerTest {
             int firstShard = (member.getMemberId() - 1) % 5 * 100;
             member.clearTargetBounds().setFirstShard(firstShard).setShardCount(100);
             IntStream.range(firstShard, firstShard + 100)
-                    .forEach(index -> contiguous.getShardsBuilder(index).setMemberIds(member.getSite(), member.getMemberId()));
+                    .forEach(index ->
+                            contiguous.getShardsBuilder(index).setMemberIds(member.getSite(), member.getMemberId()));
         }
         shardMap = contiguous.build();
 

@@ -217,11 +217,12 @@ public record NodeConfig(
         public NodeConfig build() {
             return new NodeConfig(
                     nodeName,
-                    new NetworkConfig(address, previousAddress, listenAddress, tls, dialAddresses, metricsAddress, ioThreadCount),
+                    new NetworkConfig(
+                            address, previousAddress, listenAddress, tls, dialAddresses, metricsAddress, ioThreadCount),
                     new StorageConfig(dataDirectory, storageMemoryBytes, diskReserveBytes, usesDirectIo),
                     procedureJars,
                     new ProtocolConfig(timing, readPolicy, trustsLocalClocks, iterationInterval),
- members);
+                    members);
         }
     }
 }

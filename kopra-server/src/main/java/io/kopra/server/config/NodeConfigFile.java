@@ -71,8 +71,12 @@ final class NodeConfigFile {
         root.findChild("timing").map(NodeConfigFile::parseTiming).ifPresent(builder::setTiming);
         NodeConfig.MembersConfig defaults = NodeConfig.MembersConfig.DEFAULT;
         return builder.setMembers(new NodeConfig.MembersConfig(
-                        findLong(root, "member_count", 1, NodeMembers.MAX_MEMBER_COUNT).map(Long::intValue).orElse(defaults.count()),
-                        findLong(root, "member_port_step", 1, 10_000).map(Long::intValue).orElse(defaults.portStep())))
+                        findLong(root, "member_count", 1, NodeMembers.MAX_MEMBER_COUNT)
+                                .map(Long::intValue)
+                                .orElse(defaults.count()),
+                        findLong(root, "member_port_step", 1, 10_000)
+                                .map(Long::intValue)
+                                .orElse(defaults.portStep())))
                 .build();
     }
 

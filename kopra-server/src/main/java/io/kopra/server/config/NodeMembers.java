@@ -31,7 +31,8 @@ public final class NodeMembers {
             return config.members().count();
         }
         // A node on loopback shares its machine with the rest of its cluster.
-        boolean isDivided = processorCount >= MIN_DIVIDED_PROCESSORS && !hasLoopbackHost(config.network().address());
+        boolean isDivided = processorCount >= MIN_DIVIDED_PROCESSORS
+                && !hasLoopbackHost(config.network().address());
         long defaultCount = Math.min(processorCount / PROCESSORS_PER_MEMBER, memoryBytes / MEMORY_BYTES_PER_MEMBER);
         return MemberDirectories.readMemberCount(config.storage().dataDirectory())
                 .orElse(isDivided ? Math.clamp(defaultCount, 1, MAX_MEMBER_COUNT) : 1);
@@ -40,7 +41,8 @@ public final class NodeMembers {
     public static boolean hasLoopbackHost(String address) {
         String host = HostAndPort.fromString(address).getHost();
         return host.equals("localhost")
-                || (InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());
+                || (InetAddresses.isInetAddress(host)
+                        && InetAddresses.forString(host).isLoopbackAddress());
     }
 
     /** Returns the configuration of one member of {@code node}, whose member count must be set. */
@@ -61,7 +63,8 @@ public final class NodeMembers {
                         MemberNames.formatName(node.nodeName(), memberIndex),
                         addToPort(network.address(), portOffset),
                         MemberDirectories.resolveMember(node.storage().dataDirectory(), memberIndex))
-                .setPreviousAddress(network.previousAddress().isEmpty() ? "" : addToPort(network.previousAddress(), portOffset))
+                .setPreviousAddress(
+                        network.previousAddress().isEmpty() ? "" : addToPort(network.previousAddress(), portOffset))
                 .setListenAddress(addToPort(network.listenAddress(), portOffset))
                 .setMetricsAddress(Optional.ofNullable(network.metricsAddress())
                         .map(address -> addToPort(address, portOffset))
@@ -74,7 +77,8 @@ public final class NodeMembers {
     public static List<String> listSiblingAddresses(NodeConfig member) {
         boolean isFirst = MemberNames.getNodeName(member.nodeName()).equals(member.nodeName());
         return IntStream.range(1, isFirst ? member.members().count() : 0)
-                .mapToObj(index -> addToPort(member.network().address(), index * member.members().portStep()))
+                .mapToObj(index -> addToPort(
+                        member.network().address(), index * member.members().portStep()))
                 .toList();
     }
 
@@ -86,6 +90,7 @@ public final class NodeMembers {
                 address,
                 portOffset,
                 MAX_PORT);
-        return HostAndPort.fromParts(parsed.getHost(), parsed.getPort() + portOffset).toString();
+        return HostAndPort.fromParts(parsed.getHost(), parsed.getPort() + portOffset)
+                .toString();
     }
 }

@@ -22,7 +22,8 @@ public final class StartOptions {
             memberCount = 1; // The command reports the error, in the requested format.
         }
         NodeJvm.createDedicatedOptions(memberCount).forEach(System.out::println);
-        System.out.println("-D" + PROCESSOR_COUNT_PROPERTY + "=" + Runtime.getRuntime().availableProcessors());
+        System.out.println(
+                "-D" + PROCESSOR_COUNT_PROPERTY + "=" + Runtime.getRuntime().availableProcessors());
     }
 
     public static int chooseMemberCount(NodeConfig config) throws IOException {

@@ -1,6 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.core.model.TargetShards;
 import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
 
 import io.kopra.api.proto.Member;
@@ -9,6 +8,7 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.TargetShards;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.SimulatedCluster;
 import java.util.List;

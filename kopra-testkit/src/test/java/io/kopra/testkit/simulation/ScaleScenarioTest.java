@@ -64,19 +64,22 @@ class ScaleScenarioTest {
         script.runFor(9 * LEASE_NANOS);
         awaitConvergence();
         assertThat(script.changeMembership(
-                        A, MembershipChange.newBuilder().setAdd(script.cluster.addMachine(B).createMember())))
+                        A,
+                        MembershipChange.newBuilder()
+                                .setAdd(script.cluster.addMachine(B).createMember())))
                 .isNull();
         awaitConvergence();
 
         Logger.getGlobal()
-                .info("idle: maxReceiverCount=%d, maxFrameCount=%d, meanFrameCount=%d; maxBytesPerVersion=%d, mapBytes=%d, version=%d"
-                        .formatted(
-                                idleReceiverCount,
-                                idleFrameCount,
-                                meanIdleFrameCount,
-                                getMaxCount(mapBytesBySenderAndVersion),
-                                getLatestMap().getSerializedSize(),
-                                getLatestMap().getVersion()));
+                .info(
+                        "idle: maxReceiverCount=%d, maxFrameCount=%d, meanFrameCount=%d; maxBytesPerVersion=%d, mapBytes=%d, version=%d"
+                                .formatted(
+                                        idleReceiverCount,
+                                        idleFrameCount,
+                                        meanIdleFrameCount,
+                                        getMaxCount(mapBytesBySenderAndVersion),
+                                        getLatestMap().getSerializedSize(),
+                                        getLatestMap().getVersion()));
         assertThat(idleReceiverCount).isLessThanOrEqualTo(Math.min(MAX_RECEIVER_COUNT, 48 + subtreeSize));
         assertThat(getMaxCount(mapBytesBySenderAndVersion)).isLessThan(MAX_BYTES_PER_VERSION);
         assertThat(getLatestMap().getMembersList())
@@ -84,7 +87,8 @@ class ScaleScenarioTest {
                 .map(Member::getNodeName)
                 .containsExactly(relay.getName());
         assertThat(getLatestMap().getShardsList())
-                .noneMatch(shard -> ShardRecords.isStoredBy(shard, C, relay.getData().getMemberId()));
+                .noneMatch(shard ->
+                        ShardRecords.isStoredBy(shard, C, relay.getData().getMemberId()));
         script.commitWrites(B, groupIds, 1);
     }
 
@@ -102,7 +106,9 @@ class ScaleScenarioTest {
                 receiversBySender.put(sender, receiver);
                 frameSenders.add(sender);
                 if (frame.hasShardMap()) {
-                    mapBytesBySenderAndVersion.add(List.of(sender, frame.getShardMapVersion()), frame.getShardMap().size());
+                    mapBytesBySenderAndVersion.add(
+                            List.of(sender, frame.getShardMapVersion()),
+                            frame.getShardMap().size());
                 }
             }
         });
@@ -113,6 +119,9 @@ class ScaleScenarioTest {
     }
 
     private static int getMaxCount(Multiset<?> counts) {
-        return counts.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElseThrow();
+        return counts.entrySet().stream()
+                .mapToInt(Multiset.Entry::getCount)
+                .max()
+                .orElseThrow();
     }
 }

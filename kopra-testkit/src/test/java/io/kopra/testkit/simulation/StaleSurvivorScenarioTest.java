@@ -1,10 +1,10 @@
 package io.kopra.testkit.simulation;
 
-import static io.kopra.testkit.simulation.ScriptedCluster.E;
-import static io.kopra.testkit.simulation.ScriptedCluster.D;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
+import static io.kopra.testkit.simulation.ScriptedCluster.E;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -100,7 +100,9 @@ class StaleSurvivorScenarioTest {
     @Test
     void survivorGetsTheMapOfALostExecutorFromAStartingNode() {
         ScriptedCluster large = ScriptedCluster.startWithGroup();
-        List<Runnable> restarts = Stream.of(A, B, C).map(site -> large.getMachine(site).getData().wipeDisks()).toList();
+        List<Runnable> restarts = Stream.of(A, B, C)
+                .map(site -> large.getMachine(site).getData().wipeDisks())
+                .toList();
         Runnable heal = large.isolateSites(E);
         large.runFor(2 * LEASE_NANOS);
         recovery.getDeclareLostBuilder().addMemberIds(1);

@@ -122,8 +122,11 @@ public final class RollbackGuard {
                 && frame.getSenderMemberId() != ShardRecords.NO_MEMBER
                 && AttachedMaps.isFromOtherBranch(frame, topology.getShardMap())
                 && !topology.isMapActive(runtime.getNowNanos())) {
-            Handshake.Builder query = Handshake.newBuilder().setProgressQuery(ProgressQuery.newBuilder().setRunId(getRunId()));
-            messenger.sendToAddress(frame.getSenderAddress(), NodeMessage.newBuilder().setHandshake(query).build());
+            Handshake.Builder query = Handshake.newBuilder()
+                    .setProgressQuery(ProgressQuery.newBuilder().setRunId(getRunId()));
+            messenger.sendToAddress(
+                    frame.getSenderAddress(),
+                    NodeMessage.newBuilder().setHandshake(query).build());
         }
     }
 

@@ -182,8 +182,8 @@ public final class StartupCheck {
         List<String> silentNames =
                 listSilentPeers().stream().map(Member::getNodeName).toList();
         if (hasOtherAddress()) {
- return "The shard map has another address for it. Run `kopra node set-address`";
-} else if (hasUnrecoverableLoss) {
+            return "The shard map has another address for it. Run `kopra node set-address`";
+        } else if (hasUnrecoverableLoss) {
             return "Its disk lacks WAL batches that this host has synced, and no other site has them."
                     + " Put the latest data back, or run `kopra node force-start`";
         } else if (isFinished) {

@@ -1,10 +1,10 @@
 package io.kopra.testkit.simulation.check;
 
-import io.kopra.core.model.MapBranches;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.AcceptedEntries;
@@ -93,8 +93,8 @@ final class ChangeListChecker {
     void recordAttachedMap(Frame frame, ShardMap savedMap) {
         Grantor grantor = getGrantor(frame.getSenderMemberId());
         if (!MapBranches.descendsFrom(grantor.sentMap, savedMap)) {
- grantor.sentMap = savedMap;
-}
+            grantor.sentMap = savedMap;
+        }
         grantor.sentMap =
                 Objects.requireNonNullElse(AttachedMaps.findUnknownMap(frame, grantor.sentMap), grantor.sentMap);
     }

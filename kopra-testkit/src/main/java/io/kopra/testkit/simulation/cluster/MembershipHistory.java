@@ -1,21 +1,20 @@
 package io.kopra.testkit.simulation.cluster;
 
-import org.jspecify.annotations.Nullable;
-import io.kopra.core.wire.MapDeltas;
-import io.kopra.core.proto.MapDelta;
-import io.kopra.core.proto.Frame;
-import java.util.Collections;
-import com.google.protobuf.ByteString;
-import com.google.common.collect.MapMaker;
-import com.google.common.collect.TreeBasedTable;
-import com.google.common.collect.Table;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.MapMaker;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
+import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.MapDelta;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.wire.MapDeltas;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,8 @@ public final class MembershipHistory {
     /** Every map that a node has sent or saved, also the lost ones. */
     private final Table<Long, Long, ShardMap> mapsByVersionAndBranch = TreeBasedTable.create();
 
-    private final Set<ByteString> decodedAttachments = Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+    private final Set<ByteString> decodedAttachments =
+            Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
     private final Map<Integer, Integer> lostMemberSites = new TreeMap<>();
 

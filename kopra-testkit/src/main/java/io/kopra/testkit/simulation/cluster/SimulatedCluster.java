@@ -10,7 +10,6 @@ import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.model.ShardRecords;
-import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Frame;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

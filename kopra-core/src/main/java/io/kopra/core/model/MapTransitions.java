@@ -72,6 +72,9 @@ public final class MapTransitions {
                                     && before.getSite() == member.getSite()
                                     && before.getAdmissionToken() == member.getAdmissionToken(),
                     "a member id names one disk of one node");
+            requireRule(
+                    before == null || MemberLifecycle.fromMember(before).canBecome(MemberLifecycle.fromMember(member)),
+                    "a member follows its lifecycle");
         }
     }
 

@@ -1,13 +1,16 @@
 package io.kopra.core.node;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.core.cluster.Topology;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.NodeRuntime;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +31,7 @@ final class DeadLetterCounts {
     private final ReplicaCache replicas;
     private final int maxGroupCount;
     private final Map<String, Long> countsByGroupId = new HashMap<>();
-    private long deadLetterCount;
+
     private long shardMapVersion;
     private boolean hasOmittedGroups;
     private boolean isReading;
@@ -44,7 +47,17 @@ final class DeadLetterCounts {
     }
 
     void fillStatus(NodeStatus.Builder status) {
-        status.setDeadLetterCount(deadLetterCount).setDeadLetterGroupCount(countsByGroupId.size());
+        Collection<Long> counts = Maps.filterKeys(
+                        countsByGroupId, groupId -> topology.findVoters(topology.computeShard(groupId)) != null)
+                .values();
+        status.setDeadLetterCount(counts.stream().mapToLong(Long::longValue).sum())
+                .setDeadLetterGroupCount(counts.size());
+    }
+
+    /** A learner keeps counts too, because its cutover visits only the groups that have changed. */
+    private boolean isCounted(int shard) {
+        return topology.findVoters(shard) != null
+                || ShardRecords.isLearner(topology.getShardMap().getShards(shard), topology.getMemberId());
     }
 
     void updateCount(Replica replica) {
@@ -52,15 +65,15 @@ final class DeadLetterCounts {
         if (state.getDeadLetterCount() == 0 && countsByGroupId.isEmpty()) {
             return;
         }
-        removeGroup(replica.getGroupId());
+        countsByGroupId.remove(replica.getGroupId());
         if (state.getDeadLetterCount() == 0
                 || state.getPlacement().getHomeSite() != topology.getSite()
-                || topology.findVoters(replica.getShard()) == null) {
+                || !isCounted(replica.getShard())) {
             return;
         }
         if (countsByGroupId.size() < maxGroupCount) {
             countsByGroupId.put(replica.getGroupId(), state.getDeadLetterCount());
-            deadLetterCount += state.getDeadLetterCount();
+
         } else {
             hasOmittedGroups = true;
         }
@@ -70,9 +83,9 @@ final class DeadLetterCounts {
         if (shardMapVersion != topology.getShardMap().getVersion()) {
             shardMapVersion = topology.getShardMap().getVersion();
             countsByGroupId.keySet().stream()
-                    .filter(groupId -> topology.findVoters(topology.computeShard(groupId)) == null)
+                    .filter(groupId -> !isCounted(topology.computeShard(groupId)))
                     .toList()
-                    .forEach(this::removeGroup);
+                    .forEach(countsByGroupId::remove);
         }
         if (nextPageToken == null && hasOmittedGroups && countsByGroupId.size() <= maxGroupCount / 2) {
             hasOmittedGroups = false;
@@ -96,10 +109,5 @@ final class DeadLetterCounts {
             // A stored header may be older than its replica.
             page.getGroupsList().forEach(group -> replicas.withReplica(group.getGroupId(), this::updateCount));
         });
-    }
-
-    private void removeGroup(String groupId) {
-        Long count = countsByGroupId.remove(groupId);
-        deadLetterCount -= count == null ? 0 : count;
     }
 }

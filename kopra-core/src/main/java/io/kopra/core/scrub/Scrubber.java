@@ -279,8 +279,12 @@ public final class Scrubber {
         }
     }
 
-    private static int getLiveRowSites(Replica replica, VoterSet voters) {
-        return Placements.getRowSites(replica.getPlacement()) & voters.getLiveSites();
+    /** A site that backfills counts as down, so that its missing rows are not reported. A pass follows its rebuild. */
+    private int getLiveRowSites(Replica replica, VoterSet voters) {
+        int backfillingSites = topology.getShardMap().getShards(replica.getShard()).getBackfillsList().stream()
+                .mapToInt(backfill -> SiteSets.of(backfill.getSite()))
+                .sum();
+        return Placements.getRowSites(replica.getPlacement()) & voters.getLiveSites() & ~backfillingSites;
     }
 
     private boolean isRegularAsker(Replica replica, VoterSet voters) {

@@ -30,7 +30,7 @@ public final class InboundStreams {
 
     private static final int MIN_CHUNK_BYTES = 128;
     /** A link drops frames when 16 MiB are queued, and large live entries share the bulk lane. */
-    private static final long MAX_BYTES_PER_SOURCE = 12 << 20;
+    public static final long MAX_BYTES_PER_SOURCE = 12 << 20;
 
     /** The owner of a stream. It gets no call after {@link Stream#closeStream}. */
     public interface Listener {

@@ -3,6 +3,7 @@ package io.kopra.core.model;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
@@ -40,6 +41,13 @@ class MapTransitionsTest {
         assertBroken(
                 "keeps the layout", next -> next.setProvisionalBaseVersion(1).removeMembers(1));
         assertBroken("descends from", next -> next.setBranchId(7));
+        assertBroken("its lifecycle", next -> next.getMembersBuilder(1).setState(MemberState.INVITED));
+        assertBroken("no other role", next -> next.getShardsBuilder(0).addLearnerIds(1));
+        assertBroken("learner_ids are members", next -> next.getShardsBuilder(0).addLearnerIds(3));
+        assertBroken("during a backfill", next -> next.getShardsBuilder(0).addRetainedMemberIds(2));
+        assertBroken(
+                "no copy is released",
+                next -> next.getShardsBuilder(0).setMemberIds(0, 2).addBackfillsBuilder());
     }
 
     private static void assertBroken(String expectedRule, Consumer<ShardMap.Builder> editMap) {

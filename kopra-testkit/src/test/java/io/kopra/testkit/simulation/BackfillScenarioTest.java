@@ -12,7 +12,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.testkit.simulation.cluster.Machine;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -62,6 +65,39 @@ class BackfillScenarioTest {
                 .filteredOn(sent -> sent.isRowChunk())
                 .extracting(sent -> sent.sender().getSite())
                 .containsOnly(A, B);
+    }
+
+    /** The stable position still rests on A, B and C, because D has no rows yet. */
+    @Test
+    void demotedSiteIsNotIntactBeforeItsDemotionIsStable() {
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        Runnable deliverRows = script.dropCopyMessages(
+                sent -> sent.isRowRequest() && sent.sender().getSite() == D);
+        moves.setFullSites("a", "b", "d");
+
+        moves.rebuildVotes(C);
+        script.runFor(5 * LEASE_NANOS);
+
+        assertThat(moves.getShard().getBackfillsList()).hasSize(1);
+        deliverRows.run();
+        moves.auditCluster();
+    }
+
+    @Test
+    void scrubberReportsNoGroupWhoseRowsAreBeingBackfilled() {
+        ScriptedCluster scrubbed = ScriptedCluster.startWithGroup(ScriptedCluster.createTiming(
+                NodeSettings.Timing.DEFAULT.replacementDelay(), Duration.ofNanos(2 * LEASE_NANOS)));
+        MoveScript scrubbedMoves = new MoveScript(scrubbed);
+        scrubbedMoves.dropRowRequests();
+
+        scrubbedMoves.rebuildVotes(C);
+        scrubbed.runFor(40 * LEASE_NANOS);
+
+        assertThat(scrubbed.getCounter(A, "scrubbed_groups")).isGreaterThan(10);
+        assertThat(scrubbed.getMachine(A).getStatus().getUnscrubbedGroupIdsList())
+                .isEmpty();
+        assertThat(scrubbed.getMachine(A).getStatus().getDivergencesList()).isEmpty();
     }
 
     /** The third disk may only be unmounted, and has the last rows. */
@@ -118,5 +154,29 @@ class BackfillScenarioTest {
 
         moves.auditCluster();
         assertThat(script.readCount(GROUP_ID, A)).isOne();
+    }
+
+    /** Only the former voter answers, and its rows lack entries that every voter has trimmed. */
+    @Test
+    void rowsBelowTheStablePositionAreNotInstalled() {
+        Machine formerVoter = script.getMachine(C);
+        Runnable restart = formerVoter.killProcess();
+        moves.setFullSites("a", "b", "d");
+        script.commitWrite(A);
+        script.runFor(6 * LEASE_NANOS);
+        moves.setFullSites("a", "b", "c", "d");
+        Runnable deliverRows = script.dropCopyMessages(
+                sent -> sent.isRowRequest() && !sent.receiver().equals(formerVoter));
+        Machine successor = moves.replaceNode(C);
+        moves.awaitVoter(successor);
+
+        restart.run();
+        script.runFor(50 * LEASE_NANOS);
+
+        assertThat(script.sentCopyMessages)
+                .anyMatch(sent -> sent.isRowRequest() && sent.receiver().equals(formerVoter));
+        assertThat(successor.sumCounters()).containsEntry("installed_snapshots", 0L);
+        deliverRows.run();
+        moves.auditCluster();
     }
 }

@@ -10,6 +10,7 @@ import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.PrepareErasureRequest;
 import io.kopra.api.proto.SetPlacement;
 import io.kopra.core.erasure.ErasureSweeper;
+import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import java.util.ArrayDeque;
@@ -50,6 +51,21 @@ class DeadLetterScenarioTest {
                         .build());
         commitToGroups(receiverIds.subList(1, 2), DELETION);
         assertThat(listCountsBySite()).containsExactly(1L, 1L, 0L, 0L, 0L);
+    }
+
+    @Test
+    void deadLettersAreCountedByTheVoterAndThenByItsSuccessor() {
+        createDeadLetters(ScriptedCluster.listGroupIds(3));
+        MoveScript moves = new MoveScript(script);
+        Runnable deliverRows = moves.dropRowRequests();
+        Machine successor = moves.replaceNode(A);
+        script.runFor(10 * LEASE_NANOS);
+        assertThat(successor.getStatus().getDeadLetterCount()).isZero();
+
+        deliverRows.run();
+        script.awaitSettledMembers();
+
+        assertThat(successor.getStatus().getDeadLetterCount()).isEqualTo(3);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
 import static io.kopra.testkit.simulation.ScriptedCluster.D;
+import static io.kopra.testkit.simulation.ScriptedCluster.E;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
@@ -79,6 +80,41 @@ class LearnerScenarioTest {
         writeUntilVoter(learner, 25);
 
         assertThat(script.testbed.checker().getChosenPosition(GROUP_ID)).isGreaterThan(1_200);
+        assertSingleCopy(learner);
+    }
+
+    @Test
+    void cutoverWaitsOneLeaseDurationAfterItsListing() {
+        Machine learner = moves.replaceNode(C);
+        script.runUntil(() -> moves.getShard().getJoinsCount() > 0);
+
+        script.runFor(LEASE_NANOS);
+
+        assertThat(learner.sumCounters()).containsEntry("copied_shards", 0L);
+    }
+
+    /** The witnesses A and B have a higher ballot than the learner, and lack its last commit. */
+    @Test
+    void learnerKeepsCommitsThatAListedLogLacks() {
+        moves.setFullSites("d", "c", "e");
+        Runnable startCutover = moves.holdCutovers();
+        Machine learner = moves.replaceNode(C);
+        moves.awaitPasses();
+        Runnable deliverListings =
+                script.dropCopyMessages(sent -> sent.request().hasListHeaders());
+        script.dropCopyMessages(
+                sent -> sent.request().hasListHeaders() && sent.receiver().getSite() == C);
+        moves.setFullSites("e", "c", "d");
+        script.commitWrite(E);
+        script.runFor(LEASE_NANOS);
+        moves.setFullSites("d", "c", "e");
+        script.runFor(LEASE_NANOS);
+        IntStream.range(0, 3).forEach(_ -> script.commitWrite(D));
+
+        deliverListings.run();
+        moves.awaitPasses();
+        startCutover.run();
+
         assertSingleCopy(learner);
     }
 

@@ -94,10 +94,11 @@ record MoveScript(ScriptedCluster script) {
         return script.dropCopyMessages(ScriptedCluster.SentCopyMessage::isRowRequest);
     }
 
+    /** The first site becomes the home. */
     void setFullSites(String... sites) {
         CommitRequest.Builder commit =
                 script.testbed.client().createCommit(script.testbed.registry().allocateId());
-        commit.getSetPlacementBuilder().setHomeSite("a").addAllFullSites(List.of(sites));
+        commit.getSetPlacementBuilder().setHomeSite(sites[0]).addAllFullSites(List.of(sites));
         script.awaitSuccesses(List.of(script.execute(
                 A, script.createRequest(GROUP_ID).setCommit(commit).build())));
     }

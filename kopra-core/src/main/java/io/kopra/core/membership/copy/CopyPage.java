@@ -1,5 +1,6 @@
 package io.kopra.core.membership.copy;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.Member;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,6 +66,8 @@ final class CopyPage {
         boolean isFallback;
         /** No source has rows at a position that was already stable, so none ever will. */
         boolean isLost;
+
+        boolean isForked;
 
         /** The index of the source of the latest pull. */
         int pulledIndex = NO_SOURCE;
@@ -98,6 +102,7 @@ final class CopyPage {
         }
 
         void ignoreSource(int index) {
+            isForked = true;
             headers[index] = GroupHeader.newBuilder()
                     .setPromisedBallot(ReplicaCodec.getPromisedBallot(headers[index]))
                     .build();
@@ -530,6 +535,10 @@ final class CopyPage {
     /** Once nothing is left to pull: returns false if some group still lacks rows, which only a later listing can show. */
     boolean canFinish() {
         return groups.values().stream().allMatch(group -> group.isFallback || !lacksRows(group) || isDeferred(group));
+    }
+
+    Set<String> listForkedGroupIds() {
+        return Maps.filterValues(groups, group -> group.isForked).keySet();
     }
 
     Map<String, Long> collectStablePositions() {

@@ -2,7 +2,6 @@ package io.kopra.core.membership.copy;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
-import io.kopra.api.Limits;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.cluster.ReplyQueue;
@@ -14,8 +13,6 @@ import io.kopra.core.model.Ballots;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.ChosenState;
-import io.kopra.core.proto.CopyChunk;
-import io.kopra.core.proto.CopyProgress;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
 import io.kopra.core.proto.FallbackState;
@@ -26,7 +23,6 @@ import io.kopra.core.proto.ListHeaders;
 import io.kopra.core.proto.ListedHeader;
 import io.kopra.core.proto.ListingCursor;
 import io.kopra.core.proto.MembershipMessage;
-import io.kopra.core.proto.PullGroups;
 import io.kopra.core.proto.PulledGroup;
 import io.kopra.core.proto.ResyncScope;
 import io.kopra.core.proto.ResyncSummary;
@@ -34,21 +30,12 @@ import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.ReplicaCodec;
-import io.kopra.core.replica.ReplicaImage;
 import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.NodeRuntime;
-import io.kopra.core.runtime.RequestIds;
-import io.kopra.core.transfer.InboundStreams;
-import io.kopra.core.wire.TransferChunk;
-import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
@@ -61,46 +48,6 @@ import org.jspecify.annotations.Nullable;
  * so every vote that it will ever cast in an older epoch is in the answer.
  */
 public final class CopySource {
-    private static final int MAX_STREAMS = 2048;
-    private static final int STREAM_TIMEOUT_LEASES = 10;
-
-    /** A large read may find only small entries, and no other read runs beside it. */
-    private static final int LARGE_READ_BYTES = 1 << 20;
-
-    /** A member has one stream of logs for each shard, whose {@code rowsRequestId} is 0. */
-    private record StreamKey(int memberId, int shard, long rowsRequestId) {}
-
-    private record ChunkKey(long streamId, int chunkIndex) {}
-
-    /** {@code permit} holds the chunk's size before compression, which is what the receiver needs for it. */
-    private record SentChunk(CopyChunk chunk, ReplyQueue.Permit permit) {}
-
-    private static final class OpenStream {
-        final long requestId;
-        final long streamId;
-        final CopyStream records;
-
-        /** Sent again if the receiver repeats its request. */
-        final ArrayDeque<SentChunk> unacknowledgedChunks = new ArrayDeque<>();
-
-        int nextIndex;
-        int windowEndIndex;
-        /** A read waits for its permit, or runs. */
-        boolean isReading;
-
-        boolean isOnWorker;
-        boolean hasSentLastChunk;
-        boolean isClosed;
-
-        long lastRequestNanos;
-
-        OpenStream(long requestId, long streamId, CopyStream records) {
-            this.requestId = requestId;
-            this.streamId = streamId;
-            this.records = records;
-        }
-    }
-
     private final NodeRuntime runtime;
     private final Topology topology;
     private final BatchWriter batches;
@@ -108,10 +55,10 @@ public final class CopySource {
     private final ReplicaLog replicaLog;
     private final ShardTerms terms;
     private final MembershipSender sender;
-    private final ReplyQueue replies;
+
     private final LongSupplier maxLeaseNanos;
     private final Supplier<FallbackState> fallbackState;
-    private final Map<StreamKey, OpenStream> streams = new LinkedHashMap<>();
+    private final OutboundStreams streams;
     private final HeaderCheckpoints checkpoints;
     private final ResyncSummaries summaries;
     private final CommitFeeds feeds;
@@ -134,7 +81,7 @@ public final class CopySource {
         runId = context.localVoter().runId();
         feeds = new CommitFeeds(runtime, topology, replicaLog, sender, replies);
         this.cleaner = cleaner;
-        this.replies = replies;
+        streams = new OutboundStreams(context, replies);
         this.maxLeaseNanos = maxLeaseNanos;
         this.fallbackState = fallbackState;
         checkpoints = new HeaderCheckpoints(topology, replicas);
@@ -153,9 +100,7 @@ public final class CopySource {
 
     public void handleRequest(Member member, CopyRequest request) {
         if (request.hasRowsGeneration()) {
-            pullGroups(
-                    new StreamKey(member.getMemberId(), request.getShard(), request.getRequestId()),
-                    removeUnservedGroups(request));
+            streams.pullGroups(member.getMemberId(), removeUnservedGroups(request));
         } else if (!request.hasPullCommits()) {
             handleLogRequest(member, request);
         } else if (topology.isDiskVerified()
@@ -193,7 +138,7 @@ public final class CopySource {
         } else if (request.getPullGroups().getGroupsList().stream().anyMatch(PulledGroup::hasChosenState)) {
             checkTails(joiner, request.toBuilder());
         } else {
-            pullGroups(new StreamKey(joiner.getMemberId(), request.getShard(), 0), request);
+            streams.pullGroups(joiner.getMemberId(), request);
         }
     }
 
@@ -329,179 +274,15 @@ public final class CopySource {
         return page;
     }
 
-    private void pullGroups(StreamKey key, CopyRequest request) {
-        PullGroups pull = request.getPullGroups();
-        OpenStream stream = streams.get(key);
-        if (pull.getIsCancelled()) {
-            if (stream != null && stream.requestId == request.getRequestId()) {
-                closeStream(key, stream);
-            }
-            return;
-        }
-        if (stream != null && RequestIds.supersedesId(request.getRequestId(), stream.requestId)) {
-            closeStream(key, stream);
-            stream = null;
-        }
-        if (stream == null && pull.getChunkIndex() == 0 && streams.size() < MAX_STREAMS) {
-            stream = new OpenStream(
-                    request.getRequestId(), runtime.requestIds().allocateId(), openStream(key.shard(), pull));
-            streams.put(key, stream);
-        }
-        if (stream == null
-                || stream.requestId != request.getRequestId()
-                || (pull.getChunkIndex() > 0 && pull.getStreamId() != stream.streamId)) {
-            if (pull.getRequestsProgress()) {
-                sendReply(key.memberId(), createReply(request).setProgress(CopyProgress.getDefaultInstance()));
-            }
-            return;
-        }
-        stream.lastRequestNanos = runtime.getNowNanos();
-        releaseChunks(stream, pull.getChunkIndex());
-        if (stream.hasSentLastChunk && stream.unacknowledgedChunks.isEmpty()) {
-            closeStream(key, stream);
-            return;
-        }
-        if (pull.getIsRetry()) {
-            stream.unacknowledgedChunks.forEach(
-                    sent -> sendReply(key.memberId(), createReply(request).setChunk(sent.chunk())));
-        }
-        if (pull.getRequestsProgress()) {
-            sendProgress(key.memberId(), stream, request);
-        }
-        stream.windowEndIndex = Math.max(stream.windowEndIndex, pull.getChunkIndex() + pull.getWindow());
-        readChunk(key, stream, request);
-    }
-
-    /** The live lane shows at once that the stream is open. The bulk lane shows, after its queue, which chunks are lost. */
-    private void sendProgress(int memberId, OpenStream stream, CopyRequest request) {
-        CopyProgress progress =
-                CopyProgress.newBuilder().setStreamId(stream.streamId).build();
-        sender.sendMessage(
-                memberId,
-                Lane.LIVE,
-                MembershipMessage.newBuilder().setCopyReply(createReply(request).setProgress(progress)));
-        if (!stream.unacknowledgedChunks.isEmpty()) {
-            sendReply(
-                    memberId,
-                    createReply(request).setProgress(progress.toBuilder().setSentChunkCount(stream.nextIndex)));
-        }
-    }
-
-    private static void releaseChunks(OpenStream stream, int endIndex) {
-        while (!stream.unacknowledgedChunks.isEmpty()
-                && stream.unacknowledgedChunks.element().chunk().getChunkIndex() < endIndex) {
-            stream.unacknowledgedChunks.remove().permit().retainBytes(0);
-        }
-    }
-
-    private void closeStream(StreamKey key, OpenStream stream) {
-        streams.remove(key);
-        stream.isClosed = true;
-        if (!stream.isOnWorker && !stream.hasSentLastChunk) {
-            stream.records.close();
-        }
-        releaseChunks(stream, Integer.MAX_VALUE);
-    }
-
-    /** A group that is not cached has its latest state in the store, so the stream reads it without caching it. */
-    private CopyStream openStream(int shard, PullGroups pull) {
-        Map<String, ReplicaImage> cachedImages = new HashMap<>();
-        for (PulledGroup group : pull.getGroupsList()) {
-            Replica cached = replicas.findReplica(group.getGroupId());
-            if (cached != null) {
-                cachedImages.put(group.getGroupId(), new ReplicaImage(cached));
-            }
-        }
-        StoreSnapshot snapshot = runtime.environment().storage().acquireSnapshot();
-        int site = topology.getSite();
-        return new CopyStream(
-                snapshot,
-                pull.getGroupsList(),
-                groupId -> Objects.requireNonNullElseGet(
-                        cachedImages.remove(groupId), () -> ReplicaImage.loadImage(snapshot, groupId, shard, site)));
-    }
-
-    private void readChunk(StreamKey key, OpenStream stream, CopyRequest request) {
-        if (stream.isReading
-                || stream.isClosed
-                || stream.hasSentLastChunk
-                || stream.nextIndex >= stream.windowEndIndex) {
-            return;
-        }
-        stream.isReading = true;
-        boolean isLargeRead = stream.records.needsLargeRead();
-        int maxBytes = isLargeRead
-                ? LARGE_READ_BYTES
-                : Math.min(request.getPullGroups().getMaxBytes(), InboundStreams.MAX_CHUNK_BYTES);
-        replies.submitRequest(
-                key.memberId(),
-                new ReplyQueue.Request(
-                        new ChunkKey(stream.streamId, stream.nextIndex),
-                        maxBytes + (isLargeRead ? ReplyQueue.LARGE_ITEM_BYTES : Limits.MAX_VALUE_BYTES),
-                        ReplyQueue.COMPRESSION_COPY_COUNT,
-                        permit -> {
-                            if (stream.isClosed) {
-                                permit.retainBytes(0);
-                                return;
-                            }
-                            stream.isOnWorker = true;
-                            runtime.environment()
-                                    .workers()
-                                    .submitJob(
-                                            () -> stream.records.readChunk(maxBytes, isLargeRead),
-                                            records -> finishRead(key, stream, request, permit, records.orElse(null)));
-                        },
-                        () -> runtime.timers().scheduleAfter(runtime.intervals().getLingerNanos(), () -> {
-                            stream.isReading = false;
-                            readChunk(key, stream, request);
-                        })));
-    }
-
-    private void finishRead(
-            StreamKey key,
-            OpenStream stream,
-            CopyRequest request,
-            ReplyQueue.Permit permit,
-            CopyChunk.@Nullable Builder records) {
-        stream.isOnWorker = false;
-        stream.isReading = false;
-        if (records == null || stream.isClosed) {
-            permit.retainBytes(0);
-        } else {
-            CopyChunk chunk = records.setStreamId(stream.streamId)
-                    .setChunkIndex(stream.nextIndex++)
-                    .build();
-            stream.hasSentLastChunk = chunk.getIsLast();
-            stream.unacknowledgedChunks.add(new SentChunk(chunk, permit));
-            sendReply(key.memberId(), createReply(request).setChunk(chunk));
-            permit.retainBytes(TransferChunk.measureRecords(chunk.getRecords()));
-        }
-        if (stream.isClosed || stream.hasSentLastChunk) {
-            stream.records.close();
-        }
-        readChunk(key, stream, request);
-    }
-
     /** Frees the link of a member that has restarted from the chunks of its earlier process. */
     public void closeStreams(int memberId) {
-        for (StreamKey key : List.copyOf(streams.keySet())) {
-            if (key.memberId() == memberId) {
-                closeStream(key, Objects.requireNonNull(streams.get(key)));
-            }
-        }
+        streams.closeStreams(memberId);
     }
 
     /** Closes the streams and feeds whose receiver has stopped asking. Called once per tick. */
     public void expireStreams() {
         feeds.expireFeeds();
-        long cutoffNanos = runtime.getNowNanos()
-                - STREAM_TIMEOUT_LEASES * runtime.intervals().leaseNanos();
-        for (StreamKey key : List.copyOf(streams.keySet())) {
-            OpenStream stream = Objects.requireNonNull(streams.get(key));
-            if (stream.lastRequestNanos < cutoffNanos) {
-                closeStream(key, stream);
-            }
-        }
+        streams.expireStreams();
     }
 
     static CopyReply.Builder createReply(CopyRequest request) {

@@ -17,6 +17,7 @@ import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,6 +63,7 @@ public final class ShardCopier {
     /** Durable. A copy that was reported is never repeated, because the node may become a voter at any time. */
     private final Map<Integer, Long> copiedJoinEpochs = new TreeMap<>();
 
+    private final Set<String> forkedGroupIds = new LinkedHashSet<>();
     private final Set<Integer> silentSourceIds = new HashSet<>();
 
     public ShardCopier(
@@ -180,6 +182,7 @@ public final class ShardCopier {
 
     /** Called once per tick. */
     public void advanceCopies() {
+        reportForks();
         List.copyOf(copies.values()).forEach(ShardCopy::retryStep);
         startCopies();
         new TreeMap<>(learners).forEach((shard, learner) -> {
@@ -199,6 +202,24 @@ public final class ShardCopier {
                 saveCopiedShard(shard, copy.joinEpoch());
             }
         });
+    }
+
+    /** Two sides of equal length leave no mark, so only a request or the scrubber would find their fork again. */
+    void recordForks(Set<String> groupIds) {
+        forkedGroupIds.addAll(groupIds);
+    }
+
+    private void reportForks() {
+        for (String groupId : List.copyOf(forkedGroupIds)) {
+            if (getJoinEpoch(topology.computeShard(groupId)) == 0) {
+                forkedGroupIds.remove(groupId);
+                context.replicas().withReplica(groupId, replica -> {
+                    if (context.localVoter().findVoters(replica) != null) {
+                        context.replicaLog().reportForkSuspicion(replica);
+                    }
+                });
+            }
+        }
     }
 
     private void startCopies() {

@@ -296,6 +296,9 @@ final class ShardCopy {
             restartPage();
         } else {
             current.finishGroups(context.changeLog());
+            if (joinEpoch != 0) {
+                copier.recordForks(current.listForkedGroupIds());
+            }
             releasePage();
             earlierStablePositions = Map.of();
             startKey = current.getNextKey();

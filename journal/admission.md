@@ -94,6 +94,12 @@ requests waited for 1 to 4 s throughout.
 - Growth in proportion to the demand was meant to keep the ratio of reads to writes. Commits are still 13% of the goodput instead of 20%, so read the commits beside the total.
 - The limit of 65,536 calls in flight was below a 2.5 s stall at 40,000 a second. It is now 262,144.
 
+## A stall near the capacity does not end
+
+Five nodes on two cores got 12,600 a second, and failed nothing for 14 s. Then b1 was paused for 1 s, and c1 16 s later. **Requests failed from 4 s after the first pause to the end of the run:** 82,780 in 28 s, at a goodput of about 10,000.
+Each sampled node had shed blocks, which frees nothing on shared cores. Listed changes were 1,000 to 4,000 a second at each, against at most 540 at 7,000 a second, and up to two thirds of a node's commits left their batches. c1 also went on standby after its pause.
+The run had no control without pauses, and the machine was busy, so the rate may have been above the capacity. Repeat it on dedicated cores, with and without shedding.
+
 ## A batch job beside `mail`
 
 Three nodes had one core each. `mail` ran at 1,500 a second, which alone is 99.7 to 100% in budget in most seconds. Another certificate kept 10,000 commits in flight (`--interference small-writes`).

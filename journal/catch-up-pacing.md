@@ -51,6 +51,9 @@ Three alternating runs on 32 cores cut site c off for 43 s, with 600,000 groups.
 - An outbox lives for a commit, a delivery, 500 ms and a cleanup. With 200 ms of queueing it is overdue at every follower, which then asks the leader twice a second, and so is a tail. Those scans had
   no pacing below 32,000 groups a second. While a peer is saturated, they now skip 31 of 32 visits to a group whose leader is live, and as many background elections and queries about retention.
 
+The four-core outage at 12,000 a second was then repeated once, on a busier machine and with other changes. It caught up as fast, but **16,590 requests failed**, about 8 s after the heal. The stream's rate was the same as before, near its minimum,
+which is too high for nodes this small. It is not known whether the two changes help.
+
 ## The strict share cannot reach 90%
 
 While a shard is on standby, its writes commit through a farther majority: 15 to 30 ms more with the default round trips, of a budget of 25. The writes of c's own users also cross to the successor.

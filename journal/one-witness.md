@@ -7,18 +7,38 @@ were always the nearest three, so a central site stored every group.
 
 ## Design
 
-`WitnessSkipping` skips each witness outside the leader's nearest ready majority. By the default round trips with c down, that keeps d for a's and b's groups, and b for d's and e's.
+`WitnessSkipping` skips each witness outside the leader's nearest ready majority. By the default round trips with c down, that keeps d for a's and b's groups, and a for d's and e's.
+The nearer b is c's successor, and is left out because a is at most 15 ms farther.
 
 | Trap | Rule |
 |---|---|
 | A witness must fetch all retained entries before it can vote. After ten minutes, a second failure would stall the shared calendar for 300,000 entries | It is skipped only while the group retains fewer than four. The fifth entry changes the placement, and reaches every voter anyway |
-| The log stream read each slice from any peer but the successor | It prefers the peers in every leader's nearest majority. For c that leaves only d, which serves three times as many pages as before |
-| Sites at equal distances would alternate, and each change costs a fetch | The choice is by distance. A recent round trip must be 5 ms shorter to end the skipping |
+| The log stream read each slice from any peer but the successor | It prefers the peers in every leader's nearest majority. For c those are a and d |
+| Sites at equal distances would alternate, and each change costs a fetch | In an outage the choice is by distance alone |
 | The chosen witness lacks the group's stable entries | The accept carries the stable state whenever it reaches a witness |
 
-So three sites log and list such an entry instead of four. After a second failure, a group with a skipped entry needs a hedge and a fetch: under 350 ms in the simulator.
+So three sites log and list such an entry instead of four. After a second failure, a group with a skipped entry waits for the retry after 500 ms and for a fetch.
+A chosen witness that is slow delays commits until it is suspected or goes on standby.
 
-Not built: choosing a as the witness of d and e, which would relieve the successor b. It adds 10 ms to those writes, of the 25 that their budget leaves.
+## The first version made an outage worse
+
+It kept the hedge of a healthy cluster, used b as the witness of d and e, and let a receiver of shed blocks reach 90%. `bench outage --outage-site c --rate 200000 --groups 600000`
+ran on 32 idle cores, with the cut from 17 to 60 s of 101, alternating with the commit before the successor rule. The new side also had the first version of [admission](admission.md).
+
+| | Before | First version |
+|---|---|---|
+| Failed, in three runs | 668,833 on a contended host; 408,605; 297,492 | 810,629; 1,067,684; 1,457,763 |
+| Failed from 10 to 30 s, in one run | 133,492 | 42,984 |
+| Loops of a, b, d and e from 40 to 50 s, in % | 80, 92, 78, 78 | 97, 97, 92, 94 |
+| Hedges and fetches a second in that time | 0; 266 | 189; 8,315 |
+| Fetches a second after the heal | 300 to 900 | 6,000 to 18,000 |
+
+My reading of those counters: a hedge marked the full b as late for a second, so entries went to the skipped witness too. That lacked the group's earlier entries and fetched them, and was then skipped again.
+The fetches made more votes late. The first write after each handover did the same, since it went to every voter. Followers' queries about overdue tails and outboxes added more.
+I had expected such a switch to cost no more than logging on both witnesses.
+
+Late votes now do not end the skipping, a new leader's first write skips as the others do, and b is no witness. A receiver stops at 85%, and a node above that takes nothing back.
+These went in together, and were not timed one by one.
 
 ## Replica limits
 

@@ -20,7 +20,7 @@
 | Shedding | A node reports ranges of shards, and not a receiver | Each home's term then goes to one of that home's full sites |
 | Block | A thirty-second of the node's shards, consecutive, with the same voters | The term table, the reports and the clients' table are range-encoded. Nothing is stored in the shard map |
 | What a block moves | Every term that the node holds there, and all of its site's clients | A client knows a group's shard, and not its home. Forwarding a read costs more than serving it, so moving only the failed home's groups would relieve nobody |
-| Pace | One block a tick, while the receiver's CPU use plus an estimate for the unreported blocks is under 90% | Reports lag by about seven ticks |
+| Pace | One block a tick, while the receiver's CPU use plus an estimate for the unreported blocks is under 85% | Reports lag by about seven ticks |
 | Return of the nearer successor | It takes the term if its own reported distance is below the holder's own | Two nodes can have different last heartbeats of a dead home. Their reports to each other agree |
 | Substitution | Both live successors substitute for a failed site | A group with other full sites than the default keeps its local reads, and a handover waits for no new substitution. The price is that a second failure delays those groups by a lease |
 | Distance and delay | Placement and successors use the lowest round trip ever. Relays, witnesses, hedges and forwarding to a full site use the lowest of the last 15 | A placement outlasts a slow link |
@@ -44,8 +44,39 @@ The clients' table is sent when it changes, and no longer with every batch. A cl
 - **A throttled node shed and took back the same blocks every 6 to 9 s.** Blocks return early when the load has fallen by a quarter. I compared with the rate at the last block,
   which still included that block and the backlog. The reference is now the rate 2 s later.
 - **Wrong guess: the receiver overshot because of the pace.** In the queueing model it reached 1.05 of its capacity under three different pace rules. The model's steps were longer than the CPU time that it
-  reported for them. The estimate for unreported blocks dates from that search; the variant below shows what it does.
+  reported for them. The estimate for unreported blocks dates from that search; the corrected model also overloads the receiver without it.
 - **A successor that restarts while the home is down has no distance to it.** The others, which have the home's last heartbeat, would wait for it. It now takes a failed holder's term, and a nearer site takes it over.
+
+## Faults and faulty variants
+
+The simulator has three new faults: overloads that move from node to node, load reports and distances that are random for each receiver, and changes of a replica limit.
+In seeds 1 to 300, nodes began to shed 109 times and started 36,206 terms, with no violation. Each variant changed one line of the real code.
+
+| Variant | Seeds of 1 to 300 that fail | Scripted test that fails |
+|---|---|---|
+| Any full site may read, whether or not the placement names it | 158, 173, 193, 266 | `termHolderThatThePlacementDoesNotNameNeedsAnElection` |
+| The leader waits for one substitute only | 62, from 1, 3, 5 | `homeWaitsForEachSubstitute` |
+| A vote names one substitute only | 28, from 1, 24, 43 | The same |
+| Followers list to one successor only | 132, 236 | `secondSuccessorFindsACommitThatItMissed` |
+| A substitute does not wait for its backlog | None | The same |
+| A site leads on the grants of its previous term | 44, 266 | `successorPreparesUntilAMajorityHasItsTerm` |
+| A successor takes the term whenever it finds itself nearest | Not run, like the rest: they affect only speed | `successorsThatDisagreeOnTheNearestSiteStopTakingTerms` |
+| No estimate for unreported blocks | | `receiverIsNotOverloadedWhenBothSuccessorsTogetherLackCapacity` |
+| The backoff does not grow; scattered shards instead of a block | | `overloadedSuccessorPassesBlocksToTheNextFullSiteUntilTheHomeReturns` |
+| The stream reads from any peer | | `returningSiteStreamsFromAPeerThatNoLeaderHasSkipped` |
+| A witness is skipped however many entries it lacks | | `entriesGoToOneWitnessWhileAFullSiteIsDownAndLacksFew` |
+
+## Measured
+
+Single runs on four shared cores, at 500 to 1,000 transactions a second. Every answer was right, and none failed.
+
+| Case | Before | After |
+|---|---|---|
+| d and e killed: reads that ask a majority; elections a second | 28%; 35 | 0; 0 |
+| b1 killed while a-b is slow for 4 s: median latency of b's clients | 79 ms | 31 ms |
+| Each WAL write of a1 takes 500 ms | Not run | b served its groups within 3 s. The WAL counted as stalled, so no shedding was needed |
+
+[one-witness.md](one-witness.md#the-first-version-made-an-outage-worse) has the cut of a site at 200,000 a second.
 
 ## What it costs
 

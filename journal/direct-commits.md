@@ -17,6 +17,19 @@ to that site's node. A wrong entry costs one forward, whose response corrects it
 | Clock evidence | Nothing new. It is kept for each connection, and a commit that writes nothing asks a majority until its connection has some |
 | Turns of optimistic transactions | Their length and order now follow `redirecting_site`. By the receiving node's site, a remote client's turn would end before its next commit arrived |
 
+## Measured
+
+`bench mail --groups 2000 --rate 6000 --warmup 14 --duration 14`, alternating on one cluster on four shared cores. Only the client's table lookup differed. Every run verified.
+
+| | Without | With |
+|---|---|---|
+| Forwarded requests, reads and deliveries included | 18,216; 18,215; 18,214 | 12,625; 12,518; 12,525; 12,516 |
+| Writes in budget | 92; 76; 77% | 77; 94; 38; 84% |
+| Server cores | 2.52; 2.67; 2.72 | 2.74; 2.54; 2.80; 2.71 |
+
+So it removes 31% of the forwards with these few groups, and fewer with more. The noise hides any effect on latency or CPU, in either direction: each busy client now has five connections with smaller
+batches. That needs a quiet machine.
+
 ## Not built
 
 | Option | Reason |

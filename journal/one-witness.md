@@ -40,6 +40,9 @@ I had expected such a switch to cost no more than logging on both witnesses.
 Late votes now do not end the skipping, a new leader's first write skips as the others do, and b is no witness. A receiver stops at 85%, and a node above that takes nothing back.
 These went in together, and were not timed one by one.
 
+One cut of c at 5,000 a second on four shared cores then failed nothing, with a stall of 2.2 s. From 3 s after the cut until the heal it had no hedge and no election, and 15 to 40 fetches a second.
+That load saturates no node, so it does not show that the regression is gone.
+
 ## Replica limits
 
 `kopra site limit-replicas c 50` stores a percentage in the shard map. In the other shards, the site is no home's third full site. It still votes as the nearest witness, so commits

@@ -1,5 +1,8 @@
 package io.kopra.testkit.simulation.cluster;
 
+import com.google.common.cache.LoadingCache;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.CacheBuilder;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.MapMaker;
@@ -26,6 +29,11 @@ import java.util.function.BiConsumer;
 
 /** Every shard map of a run, and the members whose data a fault has destroyed. */
 public final class MembershipHistory {
+    /** Every node saves each map. A thousand separately parsed copies of each would fill the heap. */
+    private static final LoadingCache<ByteString, ShardMap> PARSED_MAPS = CacheBuilder.newBuilder()
+            .maximumSize(64)
+            .build(CacheLoader.from(bytes -> StoredMessages.parseMessage(ShardMap.parser(), bytes)));
+
     private final NavigableMap<Long, ShardMap> mapsByVersion = new TreeMap<>();
     /** The maps from before the last permitted loss in the system shard. */
     private final Set<ShardMap> preLossMaps = new HashSet<>();
@@ -53,7 +61,7 @@ public final class MembershipHistory {
 
     void recordAttachedMap(Frame frame) {
         if (frame.getShardMapBaseVersion() == 0) {
-            recordMap(StoredMessages.parseMessage(ShardMap.parser(), frame.getShardMap()));
+            recordMap(PARSED_MAPS.getUnchecked(frame.getShardMap()));
         } else if (decodedAttachments.add(frame.getShardMap())) {
             MapDelta delta = StoredMessages.parseMessage(MapDelta.parser(), frame.getShardMap());
             mapsByVersionAndBranch.row(frame.getShardMapBaseVersion()).values().stream()
@@ -67,7 +75,7 @@ public final class MembershipHistory {
     public static List<ShardMap> listSavedMaps(WalBatch batch) {
         return batch.getMetadataWritesList().stream()
                 .filter(write -> write.getKey().equals(StoreKeys.SHARD_MAP))
-                .map(write -> StoredMessages.parseMessage(ShardMap.parser(), write.getValue()))
+                .map(write -> PARSED_MAPS.getUnchecked(write.getValue()))
                 .toList();
     }
 

@@ -26,6 +26,22 @@ and the new peers and voter sets. A shard that the receiver still holds costs no
 | Converting by greedy exchanges | It needs a proof of termination, and would also start after ordinary changes |
 | Voter sets keyed without the epoch | Each finished move would end the leases of all shards with the same members |
 
+## The number of peers
+
+The simulator, with five sites of eight nodes and 512 shards. One site's nodes each led 800 commits a second, 3,250 in all. The simulator does not pace its iterations as a real node does, so real batches may be larger.
+
+| Peers in each site | Successor's load after a node's loss (computed) | Batches per commit | Frames per commit | Idle frames per node and second |
+|---|---|---|---|---|
+| 1 | 2 | 0.62 | 2.97 | 20 |
+| 2 | 1.5 | 0.76 | 3.95 | 40 |
+| **4** | 1.25 | 0.82 | 5.04 | 80 |
+| 8 | 1.125 | 0.84 | 6.62 | 160 |
+
+Four is the lowest of these that stays within 1.35, and costs 70% more frames. **CPU and system calls are not measured**: 24 real processes saturated the three available cores.
+
+With real processes and three nodes in each site, the busiest node's requests rose 1.33 times after a node's loss, where they had risen 1.72 times. That one run was short of CPU, and 1.6% of its requests failed.
+The planner moves 1.0 to 1.1 shares to add or lose a node, with 3 to 200 nodes in each site. One plan takes 11 ms or more of the controller's event loop at 1,000 nodes.
+
 ## Tuning the balancer
 
 Five sites and 4,096 shards, with 20 random additions and removals. Each cell has the highest factor by which a node's shards would grow if it also served those that it shares with one other node, and the mean number of voter sets of a node.

@@ -22,6 +22,10 @@ The controller also probed every member directly, and links stayed open for up t
 | Liveness from the peers' heartbeats | The planner needs each member's own report, under the current map |
 | Rotating the second relay | In a site's outage every relay would dial every dead node |
 
+`ScaleScenarioTest` loses a relay and adds a node. With 100 nodes, a node sent at most 30 KB of maps for a version, an idle node sent to at most 41 others, and the busiest sent 11% more frames than the mean.
+Those bytes leave out the commit of the map's row, which is still the whole map: 46 KB to each voter of the system shard, or 117 KB at 1,000 nodes.
+With 15 real nodes, the controller sent 16 KB for each version and node, down from 93 KB.
+
 **Not done.** A client still connects to each node of its site that it has requests for, and fetches whole maps. Sending through a bounded set of gateways would forward most requests at 1,000 nodes,
 and a gateway has no failure detector for a node of its own site.
 

@@ -13,6 +13,9 @@ final class ReplicaEvictor {
     /** Idle replicas leave the heap once this fraction of its limit has been queued after them, so that they are collected young. */
     private static final int IDLE_LIMIT_DIVISOR = 128;
 
+/** Each young collection copies the idle replicas, whatever the size of the heap (journal/short-collections.md). */
+private static final int MAX_IDLE_COUNT = 1024;
+
     private final NodeRuntime runtime;
     private final BatchWriter batches;
     private final ReplicaTable replicas;
@@ -113,9 +116,10 @@ final class ReplicaEvictor {
     /** Evicts the idle replicas that are stored, and moves the others to {@code dirtyReplicas}. */
     private void removeIdleReplicas(boolean canWriteBack, List<Replica> dirtyReplicas) {
         int maxCachedGroups = runtime.settings().capacity().maxCachedGroups();
-        int visitCount = Math.min(evictionQueue.getSize(), 4 * ReplicaWriter.MAX_WRITE_BACKS_PER_BATCH);
+        int maxIdleCount = Math.min(maxCachedGroups / IDLE_LIMIT_DIVISOR, MAX_IDLE_COUNT);
+int visitCount = Math.min(evictionQueue.getSize(), 4 * ReplicaWriter.MAX_WRITE_BACKS_PER_BATCH);
         long nowNanos = runtime.getNowNanos();
-        for (; visitCount > 0 && evictionQueue.getSpan() > maxCachedGroups / IDLE_LIMIT_DIVISOR; visitCount--) {
+        for (; visitCount > 0 && evictionQueue.getSpan() > maxIdleCount; visitCount--) {
             Replica replica = Objects.requireNonNull(evictionQueue.peekFirst());
             boolean isFull = evictionQueue.getSize() > maxCachedGroups;
             if (!isFull && nowNanos < replica.nextVisitNanos) {

@@ -13,8 +13,8 @@ final class ReplicaEvictor {
     /** Idle replicas leave the heap once this fraction of its limit has been queued after them, so that they are collected young. */
     private static final int IDLE_LIMIT_DIVISOR = 128;
 
-/** Each young collection copies the idle replicas, whatever the size of the heap (journal/short-collections.md). */
-private static final int MAX_IDLE_COUNT = 1024;
+    /** Each young collection copies the idle replicas, whatever the size of the heap (journal/short-collections.md). */
+    private static final int MAX_IDLE_COUNT = 1024;
 
     private final NodeRuntime runtime;
     private final BatchWriter batches;
@@ -117,7 +117,7 @@ private static final int MAX_IDLE_COUNT = 1024;
     private void removeIdleReplicas(boolean canWriteBack, List<Replica> dirtyReplicas) {
         int maxCachedGroups = runtime.settings().capacity().maxCachedGroups();
         int maxIdleCount = Math.min(maxCachedGroups / IDLE_LIMIT_DIVISOR, MAX_IDLE_COUNT);
-int visitCount = Math.min(evictionQueue.getSize(), 4 * ReplicaWriter.MAX_WRITE_BACKS_PER_BATCH);
+        int visitCount = Math.min(evictionQueue.getSize(), 4 * ReplicaWriter.MAX_WRITE_BACKS_PER_BATCH);
         long nowNanos = runtime.getNowNanos();
         for (; visitCount > 0 && evictionQueue.getSpan() > maxIdleCount; visitCount--) {
             Replica replica = Objects.requireNonNull(evictionQueue.peekFirst());

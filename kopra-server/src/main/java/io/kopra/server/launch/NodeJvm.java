@@ -122,13 +122,13 @@ public record NodeJvm(long memoryBytes, int processorCount, boolean sharesProces
         List<String> options = new ArrayList<>(List.of("-XX:+UseG1GC", "-XX:+UseTransparentHugePages"));
         // What survives two collections lives long, and each further copy of it would double the pause.
         options.add("-XX:MaxTenuringThreshold=2");
-// By default, loaded classes and compiled code start marking cycles, with pauses of 20 to 70 ms.
-options.addAll(List.of("-XX:MetaspaceSize=256m", "-XX:SweeperThreshold=80"));
+        // By default, loaded classes and compiled code start marking cycles, with pauses of 20 to 70 ms.
+        options.addAll(List.of("-XX:MetaspaceSize=256m", "-XX:SweeperThreshold=80"));
         if (!isHeapOverridden) {
             // G1 stays at the maximum unless old objects need the space.
-long initialHeapBytes = Math.min(heapBytes, MAX_INITIAL_HEAP_BYTES);
-options.add(formatSizeOption("-XX:NewSize=", initialHeapBytes * 2 / 5));
-options.add(formatSizeOption("-XX:MaxNewSize=", initialHeapBytes * 2 / 3));
+            long initialHeapBytes = Math.min(heapBytes, MAX_INITIAL_HEAP_BYTES);
+            options.add(formatSizeOption("-XX:NewSize=", initialHeapBytes * 2 / 5));
+            options.add(formatSizeOption("-XX:MaxNewSize=", initialHeapBytes * 2 / 3));
         }
         return options;
     }

@@ -13,7 +13,10 @@ final class InlinePolicy {
     /** Beyond {@link #SLOW_JOB_NANOS} each, jobs stop the loop for at most a hundredth of the time. */
     private static final int BACKOFF_FACTOR = 100;
 
-    private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** Applies until the job returns, and its duration is known. */
+    private static final long REPLACEMENT_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final long intervalNanos;
     private long meanWorkNanos;
@@ -49,6 +52,6 @@ final class InlinePolicy {
 
     /** Called when a job has kept the loop's thread. */
     void recordReplacement(long nowNanos) {
-        backoffEndNanos = nowNanos + MAX_BACKOFF_NANOS;
+        backoffEndNanos = nowNanos + REPLACEMENT_BACKOFF_NANOS;
     }
 }

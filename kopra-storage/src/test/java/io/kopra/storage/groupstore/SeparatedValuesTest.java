@@ -128,6 +128,37 @@ class SeparatedValuesTest {
         assertThat(fixture.store.getFileBytes()).isLessThan(STORE_BYTES * 7 / 4);
     }
 
+    /** Moving the live values of one segment rewrites more pages than one checkpoint may. */
+    @Test
+    void freesScatteredValuesOfManyGroupsOnAFullDisk() throws IOException {
+        fixture = new StoreFixture(new GroupStoreSettings(4 << 20, 1 << 20, 8 << 10, 48 << 10, 256 << 10));
+        int groupCount = 250;
+        int valueCount = 20;
+        for (int row = 0; row < 3 * valueCount; row++) {
+            List<StoreWrite> writes = new ArrayList<>();
+            for (int group = 0; group < groupCount; group++) {
+                writes.add(new StoreWrite.Put(
+                        Table.ROWS,
+                        createGroupKey(group).concat(TestBatches.createKey(row)),
+                        createValue(group, row, 0).substring(0, row < 2 * valueCount ? 100 : VALUE_BYTES)));
+            }
+            fixture.applyWrites(writes);
+            fixture.runMaintenanceAfter(Duration.ofSeconds(1), true);
+        }
+        long fullBytes = fixture.measureFileBytes();
+        fixture.directory.setCapacityBytes(fullBytes + 5L * fixture.settings.segmentBytes());
+
+        for (int group = 0; group < groupCount; group += 4) {
+            fixture.applyWrites(List.of(new StoreWrite.DeleteRange(
+                    Table.ROWS, createGroupKey(group), createGroupKey(group).concat(StoreKeys.GROUP_END))));
+        }
+        for (int second = 0; second < 300; second++) {
+            fixture.runMaintenanceAfter(Duration.ofSeconds(1), true);
+        }
+
+        assertThat(fixture.measureFileBytes()).isLessThan(fullBytes * 4 / 5);
+    }
+
     private void putRows(int group, IntStream rows, int version) throws IOException {
         fixture.applyWrites(rows.<StoreWrite>mapToObj(row -> new StoreWrite.Put(
                         Table.ROWS,

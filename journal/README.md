@@ -43,6 +43,11 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [The return of a site: standby, log stream and shard log](log-stream.md)
 - [The bounds of a node's memory](memory-bounds.md)
 - [Keeping heavy requests from delaying other groups](workload-isolation.md)
+- [One rule for successors](successors.md)
+- [One witness in an outage, and replica limits](one-witness.md)
+- [Commits that go straight to the serving site](direct-commits.md)
+- [One admission queue](admission.md)
+- [Pacing a catch-up by the peers' load](catch-up-pacing.md)
 
 ## Membership and lost data
 
@@ -56,6 +61,9 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [One check for every transition of the shard map](map-transitions.md)
 - [Ending a fork without losing either side](fork-handling.md)
 - [A model of learners and rebuilds](learner-model.md)
+- [Forks that the outage record hides, and rows that the scrubber rejects](unequal-forks.md)
+- [The assignment of shards to nodes](assignment.md)
+- [Distributing maps and probes](map-distribution.md)
 
 ## Storage
 
@@ -67,6 +75,7 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [The row cache, and short jobs](row-cache.md)
 - [Data beyond memory](large-data.md)
 - [An instrument for the aged store](aged-store-benchmark.md)
+- [Values outside the pages, batched reads and the erasure sweep](value-separation.md)
 
 ## Speed
 
@@ -82,6 +91,11 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [Prefetching replicas](prefetching.md)
 - [Cold and deoptimized JVMs](cold-start.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [Where late writes wait](stage-histograms.md)
+- [Reads, procedures and the WAL on the loop's thread](run-to-completion.md)
+- [The priority of background threads](background-priority.md)
+- [Short and rare collections](short-collections.md)
+- [Several members on one machine](several-members.md)
 
 ## Connections and procedures
 

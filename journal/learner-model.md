@@ -1,6 +1,6 @@
 # A model of learners and rebuilds
 
-A [join](membership.md) leaves its site without a vote for the whole copy. Two changes are planned, and **neither is built**:
+A [join](membership.md) left its site without a vote for the whole copy. Two changes were planned, and [a simpler design](moves.md) was built from them:
 
 - A planned move pre-copies to a learner while the old node votes. Today's join then runs as the cutover.
 - A rebuild copies headers and tails, votes, and fetches rows afterwards.

@@ -122,10 +122,10 @@ The checker now permits the loss again when a source adopts the eviction, down t
 ### Failing seeds
 
 With `-Dkopra.lossProbability=1`, none of the 1,500 seeds from 710,001 failed before shards moved through learners. Three of the 3,000 from 720,001 failed after that,
-with "Change reset tokens at select-map, ..." applied directly to 830ac85a. None has been traced.
+with "Change reset tokens at select-map, ..." applied directly to 830ac85a. The last has not been traced.
 
 | Seed | Violation |
 |---|---|
-| 720349 | `membership convergence`: a learner or a backfill never ends |
-| 720768 | `retention`: one voter holds rows of g19 at stable position 3 |
+| 720349 | `membership convergence`: a backfill never ends, because only a witness still knows the group |
+| 720768 | `retention`: one voter holds rows of g19 at stable position 3. By reading, a rolled-back map ended the check's exemption too early; corrected, and not rerun |
 | 722884 | `change list`: member 3 is not told of position 13 of g2 |

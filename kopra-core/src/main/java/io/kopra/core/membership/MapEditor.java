@@ -7,6 +7,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.MemberLifecycle;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import java.util.ArrayList;
@@ -56,6 +57,10 @@ final class MapEditor {
 
     void updateMember(Member.Builder member) {
         members.put(member.getMemberId(), member.build());
+    }
+
+    void setLifecycle(Member.Builder member, MemberLifecycle stage) {
+        updateMember(stage.applyTo(member));
     }
 
     /** Adds {@code member} under a new id, and returns that id. */
@@ -119,7 +124,7 @@ final class MapEditor {
 
     /** Gives up the data of {@code skipped} only in the shards that {@code forced} stores. */
     void abandonMember(Member skipped, Member forced) {
-        updateMember(skipped.toBuilder().setIsAbandoned(true));
+        setLifecycle(skipped.toBuilder(), new MemberLifecycle.Abandoned(MemberLifecycle.fromMember(skipped)));
         for (int index = 0; index < shards.size(); index++) {
             boolean isForcedShard = ShardRecords.isStoredBy(shards.get(index), forced.getSite(), forced.getMemberId());
             if (isForcedShard || ShardRecords.isLearner(shards.get(index), skipped.getMemberId())) {
@@ -194,7 +199,7 @@ final class MapEditor {
 
     private void keepRecoveredData(@Nullable Member formerVoter) {
         if (formerVoter != null && formerVoter.getState() == MemberState.LEAVING) {
-            updateMember(formerVoter.toBuilder().setKeepsRecoveredData(true));
+            setLifecycle(formerVoter.toBuilder(), new MemberLifecycle.Leaving(true));
         }
     }
 

@@ -4,6 +4,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.MemberLifecycle;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.TargetShards;
@@ -222,11 +223,11 @@ final class MapPlanner {
                                 member.getState() == MemberState.ACTIVE && observations.isLive(member.getMemberId()));
         for (Member member : members) {
             if (member.getState() == MemberState.ABSENT && observations.isLive(member.getMemberId())) {
-                editor.updateMember(member.toBuilder().setState(MemberState.ACTIVE));
+                editor.setLifecycle(member.toBuilder(), new MemberLifecycle.Active());
             } else if (isOwner(member)
                     && hasSubstitute
                     && observations.deadIds().contains(member.getMemberId())) {
-                editor.updateMember(member.toBuilder().setState(MemberState.ABSENT));
+                editor.setLifecycle(member.toBuilder(), new MemberLifecycle.Absent());
             }
         }
     }

@@ -75,6 +75,14 @@ final class MapStore {
                 onFinished.accept(KopraException.createError(ErrorCode.UNAVAILABLE, "The node is no longer a member"));
                 return;
             }
+            if (getShardMap().getRecoveryMemberId() != ShardRecords.NO_MEMBER) {
+                // That member commits nothing to the system group, and could give the next version to another map.
+                onFinished.accept(KopraException.createError(
+                        ErrorCode.UNAVAILABLE,
+                        "Only member %d can change the shard map during its recovery"
+                                .formatted(getShardMap().getRecoveryMemberId())));
+                return;
+            }
             ShardMap successor = tryChange(change, onFinished);
             if (successor != null) {
                 submitRequest(createCommit(successor, response), onFinished, _ -> {

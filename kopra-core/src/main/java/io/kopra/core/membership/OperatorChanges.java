@@ -9,6 +9,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Replacement;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.MemberLifecycle;
 import io.kopra.core.model.MemberNames;
 import io.kopra.core.model.ReplicaLimits;
 import io.kopra.core.model.ShardRecords;
@@ -87,8 +88,7 @@ final class OperatorChanges {
         if (existing == null) {
             editor.addMember(createInvitation(node));
         } else if (existing.getState() == MemberState.DRAINING || existing.getState() == MemberState.LEAVING) {
-            editor.updateMember(
-                    existing.toBuilder().setState(MemberState.ACTIVE).clearKeepsRecoveredData());
+            editor.setLifecycle(existing.toBuilder(), new MemberLifecycle.Active());
         }
     }
 
@@ -115,7 +115,9 @@ final class OperatorChanges {
                     shardMap.getSites(member.getSite()).getName(), member.getNodeName());
         }
         requireMajorityWithout(member);
-        editor.updateMember(member.toBuilder().setState(state));
+        editor.setLifecycle(
+                member.toBuilder(),
+                state == MemberState.LEAVING ? new MemberLifecycle.Leaving(false) : new MemberLifecycle.Draining());
     }
 
     private void replaceNode(Replacement replacement) {
@@ -135,8 +137,8 @@ final class OperatorChanges {
         }
         requireMajorityWithout(member);
         editor.addMember(TargetShards.setShards(createInvitation(node), TargetShards.getShards(member)));
-        editor.updateMember(
-                TargetShards.setShards(member.toBuilder(), new BitSet()).setState(MemberState.LEAVING));
+        editor.setLifecycle(
+                TargetShards.setShards(member.toBuilder(), new BitSet()), new MemberLifecycle.Leaving(false));
     }
 
     private void setAddress(Member node) {

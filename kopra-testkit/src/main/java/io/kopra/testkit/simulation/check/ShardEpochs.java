@@ -81,7 +81,10 @@ final class ShardEpochs {
                 .filter(memberId -> ShardRecords.isEvicted(shardMap, memberId))
                 .forEach(memberId -> lostCopySites |= SiteSets.of(getSite(memberId)));
         for (int site = 0; site < record.getMemberIdsCount(); site++) {
-            if (ShardRecords.findJoin(record, site) == null && ShardRecords.findBackfill(record, site) == null) {
+            // A rolled-back map has a higher version, and an older record.
+            if (record.getEpoch() >= previous.getEpoch()
+                    && ShardRecords.findJoin(record, site) == null
+                    && ShardRecords.findBackfill(record, site) == null) {
                 lostCopySites = SiteSets.remove(lostCopySites, site);
             }
         }

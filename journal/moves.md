@@ -1,0 +1,103 @@
+# Moves and rebuilds that cost no vote
+
+## Problem
+
+A [join](membership.md) copied logs and rows together, and its site had no vote until both had arrived. With two of five sites down, a moving
+shard of 1 GiB refused writes for 10.7 s. At 15 GB a shard, that is half an hour. Rows also had two protocols, one for joins and one for catch-up.
+
+## Design
+
+The plan had two kinds of join: a cutover that ends with rows, and a rebuild that votes without them. The [model](learner-model.md) showed that
+any join may vote without rows if the release waits. So there is one kind:
+
+| Step | In the map | What happens |
+|---|---|---|
+| Learn (planned moves) | `learner_ids` | Passes copy the logs, a feed brings new entries from the site's voter, and `RowFetcher` brings the rows |
+| Join | `joins` | As before: a majority lists its headers, and leases end. It copies logs only, and flags each group that lacks rows |
+| Backfill | `backfills`, `retained_member_ids` | The member votes and fetches the flagged groups. The shard's last backfill releases the former voters |
+
+**No rule of safety depends on the learner's progress.** Its data is a lagging replica, which a join could always start from. If its report is outdated,
+the join drops some rows and the backfill fetches them again. So rules 1 to 4 of the model only save copies, and the time without a vote does not
+depend on the rows. A current learner reports its copy and its rows together, and its shard never shows a backfill.
+
+| Decision | Reason | Rejected |
+|---|---|---|
+| The voter buffers commits, and the learner polls | Needs only a commit listener. A lost entry is a gap, which costs one group's rows | Holding the stable position for hours, which signals outages. Pushing, which races with the pulls of logs |
+| A cutover lists only groups stored after a cursor, undecided ones, and those that the last pass left unresolved | A complete listing takes a round trip for 512 groups | Lowering the cursor instead of naming groups. Witnesses omit changed groups, so it would never advance |
+| A group is unresolved while some voter lacks its log | The new member must put it in its change lists. The model has no such rule | |
+| A generation is stored with a learner's copy. Another one deletes the copy | It also covers a learner that was down during a recovery | An epoch for each learner in the map |
+| A recovery makes learners and retained members its sources | They may have the last rows, and then hold no commit that it lacks | Restarting the learner (rules 13 and 14), which throws those rows away |
+| A voter that backfills is no source for admissions and `recover` | Otherwise a third empty disk is admitted, and its groups have no rows for ever, with no command to end that | |
+| A flag in the header, with its own work index | Counts and resumes the backfill. 1.5 million `BEHIND` groups would starve the repair of marks | Deriving the index from the placement, which needs a migration and misses the next row |
+| The flag lasts at a demoted site until the demotion is stable | The stable position may still rest on that site | |
+| Rows use the streams of shard copies. The receiver trims nothing meanwhile, and replays its own entries | One stream carries 64 groups with a window, and the replay needs no buffer | The stateless snapshots, with a round trip for each group and chunk |
+
+The three fields do not change a shard's epoch, so they cost no vote in flight. The system group is always copied with its rows, since no map could end
+the join otherwise. Recoveries and resyncs also copy rows before they vote, because they must decide which rows are lost.
+
+Read-only transactions failed during moves because a pin id named a site, whose member had changed. It now names the member, and needs no vote.
+
+## Measurements
+
+Single runs, with all nodes and the load on four cores of a shared machine. The earlier code did not run beside them.
+
+| Measure | Result |
+|---|---|
+| Three sites, 256 shards, 1.5 million groups of one 100-byte row: from an empty node's start until it votes | 24.6 s at a witness, 25.5 s at a full site |
+| Until that full site has all rows | 59.9 s, about 40,000 groups a second |
+| The next commit after two of five sites are killed while 1 GiB moves | 0.1 s during the learner's copy, and 0.1 s during a join |
+| Adding three nodes and removing three, under commits, watches and 2,650 read-only transactions | None failed |
+| Time without the site's vote in a move under `mail`, from the number of joining shards and their rate | 3.6 s on average; the maximum was not measured |
+| `mail` at 2,000 a second on 20,000 groups, in budget: before and during a replacement | 97.6%, 82.1%; none failed |
+| The same before and during the kill and rebuild of a node | 99.1%, 68.6%; none failed |
+
+The target of one point in budget is missed. A new JVM compiles on the same four cores, and each cutover makes its sources store all changed headers;
+neither cause was isolated. The rate of large rows, with a target of 400 MB/s across a site, was not measured.
+
+## Faulty variants
+
+Each is a one-line change of the production code. L is `LearnerScenarioTest`, B is `BackfillScenarioTest`. The number is the model's rule.
+
+| Variant | Caught by |
+|---|---|
+| No feed (1) | L `busyGroupIsCopiedOnce…` |
+| A learner stays ready after a gap (2) | L `cutoverWaitsForALearner…` |
+| Voters trim during a cutover (3) | L `votersKeepTheEntriesOfACutover` |
+| A listed log replaces the learner's commits (4) | Survived the first tests. `learnerKeepsCommits…` was written for it, and has not run against it |
+| A listed, or a forwarded, commit position is stable (5) | The safety checks, in two and three tests of L |
+| An accepted ballot is copied without its tail (6) | L `cutoverCopiesATail…` |
+| The cutover lists no group (7) | The safety checks, in three tests of L |
+| The cutover omits unresolved groups | L `cutoverListsACommitToAReader…` |
+| The cutover waits for no lease (9) | Survived the first tests. `cutoverWaitsOneLease…` was written for it, and has not run against it |
+| A learner, or a retained copy, counts in a listing (10, 11) | L `learnerCountsInNoListing`, `retainedCopyCountsInNoListing` |
+| The former voter is not retained (12) | The safety checks, in three tests |
+| A backfill is reported without rows (12, 17) | The safety checks, in five or more tests |
+| A learner keeps its copy in a new generation (13, 14) | L `learnerDiscardsTheCommits…` |
+| A recovery ignores the learner | L `recoveryTakesTheLastRowsFromALearner` |
+| A restart deletes the learner's copy | L `restartedLearnerKeepsItsRows` |
+| A voter without rows reports an applied position (16) | B `memberWithoutRowsVotes…` |
+| A voter without rows is intact (17) | B `emptyNodeIsNotAdmitted…`, L `voterWithoutRowsHoldsUp…` |
+| A demoted site needs no backfill | Survived the first tests. `demotedSiteIsNotIntact…` was written for it, and has not run against it |
+| Rows below the stable position are installed (18) | Survived the first tests. `rowsBelowTheStablePosition…` was written for it, and has not run against it |
+| A replica trims while it fetches rows | L `busyGroupIsCopiedOnce…` |
+
+Rules 8 and 15 are code that this change left as it was, and got no new variant. The variants did not run on random seeds.
+
+## What went wrong
+
+- **A dropped replica came back** (one seed in about 2,400). A new generation deleted a learner's shard while one replica was still queued as changed. The learner restarted in the
+  same tick, that object got a row transfer, and its old header overwrote the new one. The count of flagged groups was then one too low, and the former voter was released.
+  The `retention` check found it. A changed replica now counts as in use, and a record for a replica that has left the cache stops the node.
+- After that deletion, the learner waited for another map before it started again (one seed in 1,500).
+- I assumed that the windows of the streams bound the rows in flight. A chunk ends only after a whole row, so 40 streams carried 8.4 MB with windows of 128 KB. A source now has one budget for each receiver.
+- A joining member that saw a fork of equal length ignored the other side and left no mark. It now compares histories once it votes. No test covers that.
+- A node committed a map through the system group while another member still decided maps alone in a recovery, and both used one version. That is now refused.
+
+## Not built
+
+- No command ends a backfill whose rows a rollback of a majority has destroyed.
+- A cluster with one site still cannot move shards.
+- A rebuilt member fetches no rows before it votes, so a join that cannot end leaves the shard with one copy less than it could have.
+- Other sites still choose a voter without rows as a leader, which passes the call on.
+- A restart repeats the groups that were in transit from their first row.
+- `LearnerModelTest` still models the planned design, with a recovery that restarts the learner.

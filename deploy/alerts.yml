@@ -108,6 +108,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has quarantined procedure {{ $labels.procedure }}. Its log has the reason."
 
+      - alert: KopraProceduresNotLoaded
+        expr: kopra_procedure_version_loaded == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load the deployed procedures. `kopra status` has the reason."
+
+      - alert: KopraBackupOverdue
+        expr: time() - max by (job) (kopra_last_backup_timestamp_seconds) > 26 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup of the cluster from the last 26 hours has finished."
+
       - alert: KopraReplicasDiverged
         expr: increase(kopra_diverged_groups_total[1h]) > 0
         labels: {severity: critical}

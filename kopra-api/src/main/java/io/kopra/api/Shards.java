@@ -10,7 +10,15 @@ public final class Shards {
     /** Group ids with this prefix are reserved for the cluster's own state. */
     public static final String SYSTEM_GROUP_PREFIX = "kopra/";
 
+    /** A system group with this prefix stores one deployed jar. Admins may write it, and backups include it. */
+    public static final String JAR_GROUP_PREFIX = SYSTEM_GROUP_PREFIX + "jars/";
+
     private Shards() {}
+
+    /** Returns whether only nodes may write the group, in which case no backup includes it. */
+    public static boolean isNodeOwnedGroup(String groupId) {
+        return groupId.startsWith(SYSTEM_GROUP_PREFIX) && !groupId.startsWith(JAR_GROUP_PREFIX);
+    }
 
     public static int computeShard(String groupId, int shardCount) {
         CRC32C checksum = new CRC32C();

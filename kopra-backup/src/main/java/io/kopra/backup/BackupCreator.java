@@ -3,6 +3,7 @@ package io.kopra.backup;
 import com.google.common.collect.Sets;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
+import io.kopra.api.ProcedureVersions;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.BackupState;
@@ -91,6 +92,7 @@ public final class BackupCreator {
     /** Copies a consistent cut of the cluster to a file, whose objects cannot be read before it is complete. */
     public BackupManifest copyClusterToFile() {
         BackupManifest started = startBackup(new SecureRandom().nextLong(), Mode.FULL);
+        long finishedBackupMillis = 0;
         try {
             List<Partition> partitions = Partition.listPartitions(started);
             BackupManifest.Builder finished =
@@ -106,9 +108,10 @@ public final class BackupCreator {
             });
             checkCutIsHeld(started);
             repository.finishBackup(finished.build());
+            finishedBackupMillis = started.getCreatedMillis();
             return finished.build();
         } finally {
-            endCut(started.getRunId());
+            endCut(started.getRunId(), finishedBackupMillis);
         }
     }
 
@@ -127,12 +130,14 @@ public final class BackupCreator {
                     runner,
                     progressPrinter,
                     partition -> copyPartition(started, partition, findBase.apply(partition)));
+            long finishedBackupMillis = 0;
             try {
                 finished = runWhileRenewingCut(
                         started,
                         () -> new BackupWriter(repository, started).writeBackup(copier, () -> checkCutIsHeld(started)));
+                finishedBackupMillis = started.getCreatedMillis();
             } finally {
-                endCut(runId);
+                endCut(runId, finishedBackupMillis);
             }
             lease.deleteLeases(control.getShardMap().getBackup());
         }
@@ -251,17 +256,18 @@ public final class BackupCreator {
                 break;
             }
         }
-        manifest.setRunId(runId)
-                .setCutEpoch(control.submitChange(BackupChange.Kind.START_CUT, runId)
-                        .getBackup()
-                        .getCutEpoch());
+        ShardMap cutMap = control.submitChange(BackupChange.Kind.START_CUT, runId);
+        manifest.setRunId(runId).setCutEpoch(cutMap.getBackup().getCutEpoch());
+        if (cutMap.getProcedures().getActiveNumber() != 0) {
+            manifest.setProcedures(ProcedureVersions.getActiveVersion(cutMap.getProcedures()));
+        }
         try {
             manifest.setShardsPerPartition(Math.min(
                     manifest.getShardsPerPartition(),
                     new PartitionLister(control).chooseShardsPerPartition(PartitionExecutor.LISTING)));
             storeStartedManifest(manifest, catalog);
         } catch (RuntimeException exception) {
-            endCut(runId);
+            endCut(runId, 0);
             throw exception;
         }
         return manifest.build();
@@ -316,10 +322,10 @@ public final class BackupCreator {
     }
 
     /** Ends the backup's cut, and frees its before-images. A failure is only reported, since both happen later anyway. */
-    private void endCut(long runId) {
+    private void endCut(long runId, long finishedBackupMillis) {
         boolean wasInterrupted = Thread.interrupted();
         try {
-            control.submitChange(BackupChange.Kind.END_CUT, runId);
+            control.endCut(runId, finishedBackupMillis);
             if (!wasInterrupted) {
                 releaseBeforeImages(control, runner, progressPrinter);
             }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
 import io.kopra.api.KopraException;
+import io.kopra.api.Shards;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.BackupState;
@@ -112,6 +113,10 @@ public record BackupRestorer(
                 deletedCount.accumulateAndGet(resetOtherGroups(sharedSettings, messages, policy), Math::max);
             }
         });
+        if (backup.getManifest().hasProcedures()) {
+            // Deliveries resume with the next change, and the restored messages need these procedures.
+            control.activateProcedures(backup.getManifest().getProcedures());
+        }
         control.submitChange(BackupChange.Kind.FINISH_RESTORE, restoreId);
         return new ClusterResult(
                 backup.getManifest().getGroupCount(),
@@ -272,6 +277,7 @@ public record BackupRestorer(
         visitGroups(
                 stepName,
                 groups -> visitor.accept(groups.stream()
+                        .filter(group -> !group.getGroupId().startsWith(Shards.JAR_GROUP_PREFIX))
                         .filter(group -> backup.findGroup(group.getGroupId()) == null)
                         .toList()));
     }

@@ -2,11 +2,13 @@ package io.kopra.backup;
 
 import io.grpc.MethodDescriptor;
 import io.kopra.api.KopraException;
+import io.kopra.api.ProcedureVersions;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.ProcedureVersion;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ConcurrentTasks;
@@ -62,6 +64,23 @@ public final class ClusterControl {
             throw new BackupException("UNAVAILABLE", "Another command has cancelled or replaced this one");
         }
         return result;
+    }
+
+    /** Ends the cut of {@code runId}. {@code finishedBackupMillis} is the creation time of its backup, or 0 if that has failed. */
+    void endCut(long runId, long finishedBackupMillis) {
+        submitChange(MembershipChange.newBuilder()
+                .setBackup(BackupChange.newBuilder()
+                        .setKind(BackupChange.Kind.END_CUT)
+                        .setRunId(runId)
+                        .setFinishedBackupMillis(finishedBackupMillis))
+                .build());
+    }
+
+    /** Deploys the stored jars of {@code version}, unless they are active. */
+    void activateProcedures(ProcedureVersion version) {
+        submitChange(MembershipChange.newBuilder()
+                .setSetProcedures(ProcedureVersions.addVersion(fetchCurrentMap().getProcedures(), version))
+                .build());
     }
 
     /** Commits the change through any member, and returns the resulting map. */

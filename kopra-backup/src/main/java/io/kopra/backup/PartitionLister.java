@@ -51,7 +51,7 @@ record PartitionLister(ClusterControl control) {
                     shard = range.getEndShard();
                 }
                 return groups.values().stream()
-                        .filter(group -> !group.getGroupId().startsWith(Shards.SYSTEM_GROUP_PREFIX))
+                        .filter(group -> !Shards.isNodeOwnedGroup(group.getGroupId()))
                         .toList();
             } catch (KopraException exception) {
                 if (exception.getCode() != ErrorCode.NO_MAJORITY || System.nanoTime() - deadlineNanos > 0) {

@@ -22,6 +22,7 @@ import io.kopra.cli.command.GroupCommand;
 import io.kopra.cli.command.InitCommand;
 import io.kopra.cli.command.MailServerCommand;
 import io.kopra.cli.command.NodeCommand;
+import io.kopra.cli.command.ProcedureCommand;
 import io.kopra.cli.command.PutCommand;
 import io.kopra.cli.command.ScanCommand;
 import io.kopra.cli.command.SiteCommand;
@@ -59,6 +60,7 @@ public final class Main {
             ScanCommand.class,
             WatchCommand.class,
             CallCommand.class,
+            ProcedureCommand.class,
             GroupCommand.class,
             DeadLetterCommand.class,
             ForkCommand.class,

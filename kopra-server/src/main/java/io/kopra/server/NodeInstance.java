@@ -13,10 +13,12 @@ import io.kopra.core.proto.Frame;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.metrics.NodeMonitor;
+import io.kopra.server.metrics.Release;
 import io.kopra.server.peer.FrameReceiver;
 import io.kopra.server.peer.PeerDialer;
 import io.kopra.server.peer.PeerNetwork;
 import io.kopra.server.peer.TrafficCounters;
+import io.kopra.server.procedure.DeployedProcedures;
 import io.kopra.server.reactor.Priority;
 import io.kopra.server.reactor.Reactor;
 import io.kopra.server.reactor.SystemClock;
@@ -28,6 +30,7 @@ import io.kopra.server.rpc.KopraService;
 import io.kopra.server.rpc.NodeTaskHost;
 import io.kopra.server.rpc.RequestQueue;
 import io.kopra.server.rpc.RpcServer;
+import io.kopra.server.rpc.SelfClients;
 import io.kopra.server.rpc.StatusCollector;
 import io.kopra.server.scheduling.BackgroundScheduler;
 import io.kopra.server.security.NodeTls;
@@ -70,6 +73,7 @@ final class NodeInstance {
     private final Reactor reactor;
     private final PeerNetwork network;
     private final DiskStorage storage;
+    private final DeployedProcedures procedures;
     private final Node node;
     private final AdmissionQueue admission;
     private final RequestQueue requests;
@@ -124,6 +128,8 @@ final class NodeInstance {
                 storageEnvironment,
                 callback -> reactor.submitEvent(Priority.STORAGE, callback),
                 this::reportFailure);
+        procedures = new DeployedProcedures(
+                resources.getProcedures(), () -> SelfClients.createConfig(config.network(), monitor.getShardMap()));
         try {
             node = recoverNode(config);
             publishRouting();
@@ -140,10 +146,12 @@ final class NodeInstance {
                     createServices(config),
                     ConnectionLimits.computeForProcess());
         } catch (IOException | RuntimeException e) {
+            procedures.close();
             storage.close();
             throw e;
         }
         storage.startErasures(onStored -> reactor.submitEvent(Priority.CONTROL, () -> node.storeAllGroups(onStored)));
+        procedures.startCleanup();
         reactor.start(this::finishIteration);
     }
 
@@ -186,6 +194,7 @@ final class NodeInstance {
         network.closeLinks();
         rpcServer.stop();
         storage.close();
+        procedures.close();
         monitor.publishStatus(NodeStatus.getDefaultInstance());
     }
 
@@ -241,13 +250,14 @@ final class NodeInstance {
                         this::readStatusWithUsage,
                         new StatusCollector(config.network(), monitor::getShardMap),
                         new BackupTasks(config.network(), monitor::getShardMap, new NodeTaskHost(reactor, node)),
+                        procedures,
                         storage::eraseDeletedData),
                 network);
     }
 
     private Node recoverNode(NodeConfig config) throws IOException {
         try {
-            return new Node(createNodeSettings(config), createEnvironment(), resources.getProcedures());
+            return new Node(createNodeSettings(config), createEnvironment(), procedures);
         } catch (IllegalStateException | UncheckedIOException e) {
             throw new IOException("Cannot start from " + config.storage().dataDirectory() + ": " + e.getMessage(), e);
         }
@@ -309,6 +319,7 @@ final class NodeInstance {
 
     private NodeStatus.Builder readStatus() {
         return node.getStatus().toBuilder()
+                .setRelease(Release.NAME)
                 .addAllProblems(listProblems())
                 .addAllStageDelays(reactor.listStageDelays())
                 .putAllCounters(traffic.getTotals())
@@ -320,7 +331,7 @@ final class NodeInstance {
     }
 
     private List<String> listProblems() {
-        return Stream.of(localClockTrust.findProblem(), syncWatermark.findProblem(), resources.findProblem())
+        return Stream.of(localClockTrust.findProblem(), syncWatermark.findProblem(), procedures.findProblem())
                 .flatMap(Optional::stream)
                 .toList();
     }

@@ -1,7 +1,6 @@
 package io.kopra.server;
 
 import com.google.common.io.Closer;
-import io.kopra.api.Procedure;
 import io.kopra.client.config.TlsFiles;
 import io.kopra.core.wire.Compression;
 import io.kopra.server.config.NodeConfig;
@@ -21,7 +20,6 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -85,12 +83,8 @@ final class NodeResources implements Closeable {
         return tls;
     }
 
-    Map<String, Procedure> getProcedures() {
-        return procedures.getProceduresByName();
-    }
-
-    Optional<String> findProblem() {
-        return procedures.findProblem();
+    Procedures getProcedures() {
+        return procedures;
     }
 
     DataDirectory getDataDirectory() {

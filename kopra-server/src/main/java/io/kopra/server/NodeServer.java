@@ -88,7 +88,7 @@ public final class NodeServer implements AutoCloseable {
         LOGGER.info("Listening on %s, with %d procedures"
                 .formatted(
                         config.network().listenAddress(),
-                        server.resources.getProcedures().size()));
+                        server.resources.getProcedures().listNames().size()));
         return server;
     }
 

@@ -233,7 +233,7 @@ public final class TaskExecutor {
     /** Throws {@link KopraException} unless a backup may hold the group. */
     public static void validateGroupId(String groupId) {
         RequestValidator.validateGroupId(groupId);
-        if (groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX)) {
+        if (Shards.isNodeOwnedGroup(groupId)) {
             throw new KopraException(
                     ErrorCode.PERMISSION_DENIED,
                     "Group '%s' has the reserved prefix '%s'".formatted(groupId, Shards.SYSTEM_GROUP_PREFIX));

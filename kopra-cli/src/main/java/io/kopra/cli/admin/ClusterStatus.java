@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a cluster, as far as its nodes answer the caller.
@@ -32,6 +33,8 @@ import java.util.stream.Collectors;
  * @param laggingGroupCount summed over the live nodes
  * @param isFullyReplicated every voter is live and voting, and knows of no change that it lacks
  * @param isRestoring a restore of the cluster is unfinished, so no message is delivered
+ * @param procedureVersion the active deployment, or 0 if each node runs its {@code procedure_jars}
+ * @param lastBackupAgeSeconds since the start of the latest finished backup of the cluster, if there is one
  * @param missingProcedures by the name of a live node, the procedures that it lacks and another live node has.
  *     A rolling change of the jars passes through this state, so it does not affect {@code isFullyReplicated}
  */
@@ -48,6 +51,8 @@ public record ClusterStatus(
         long laggingGroupCount,
         boolean isFullyReplicated,
         boolean isRestoring,
+        int procedureVersion,
+        @Nullable Long lastBackupAgeSeconds,
         long outboxGroupCount,
         long oldestMessageAgeMs,
         long deadLetterCount,
@@ -93,6 +98,7 @@ public record ClusterStatus(
             shardsMissingRows += ShardRecords.countIntactSources(shard, _ -> true) < shardMap.getSitesCount() ? 1 : 0;
             unavailableShardCount += voterCount < majority ? 1 : 0;
         }
+        long lastBackupMillis = shardMap.getBackup().getLastBackupMillis();
         return new ClusterStatus(
                 shardMap.getClusterId(),
                 shardMap.getVersion(),
@@ -106,6 +112,8 @@ public record ClusterStatus(
                 nodes.stream().mapToLong(NodeSummary::laggingGroupCount).sum(),
                 isFullyReplicated && shardsMissingVotes == 0 && shardsMissingRows == 0,
                 shardMap.getBackup().getIsRestoring(),
+                shardMap.getProcedures().getActiveNumber(),
+                lastBackupMillis == 0 ? null : Math.max(0, System.currentTimeMillis() - lastBackupMillis) / 1000,
                 nodes.stream().mapToLong(NodeSummary::outboxGroupCount).sum(),
                 nodes.stream().mapToLong(NodeSummary::oldestMessageAgeMs).max().orElse(0),
                 sumStatuses(results, NodeStatus::getDeadLetterCount),

@@ -35,6 +35,7 @@ public record NodeSummary(
         boolean isLive,
         boolean isVoting,
         boolean isReplicated,
+        String release,
         int incarnation,
         int shardCount,
         long laggingGroupCount,
@@ -111,6 +112,7 @@ public record NodeSummary(
                         && !status.getIsDiskFull()
                         && !isCutOff(shardMap, status),
                 isReplicated,
+                status.getRelease(),
                 status.getIncarnation(),
                 status.getShardCount(),
                 status.getLaggingGroupCount(),

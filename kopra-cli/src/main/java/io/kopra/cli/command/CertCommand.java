@@ -20,13 +20,16 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "cert",
-        description = "Create and renew the CA and the certificates.",
+        description = "Create, renew and revoke certificates.",
         subcommands = {
             CertCommand.CreateCa.class,
             CertCommand.CreateNode.class,
             CertCommand.CreateAdmin.class,
             CertCommand.CreateClient.class,
-            CertCommand.Renew.class
+            CertCommand.Renew.class,
+            RevocationCommands.Revoke.class,
+            RevocationCommands.Unrevoke.class,
+            RevocationCommands.ListRevoked.class
         })
 public final class CertCommand {
     abstract static class CertificateCommand implements KopraCommand {

@@ -83,14 +83,23 @@ public final class StatusCommand implements KopraCommand {
                         : "%d in %d groups; see `kopra dead-letter list`"
                                 .formatted(status.deadLetterCount(), status.deadLetterGroupCount()))
                 + (status.liveNodeCount() < status.nodeCount() ? " (live nodes only)" : ""));
+        lines.add("Procedures:       "
+                + (status.procedureVersion() == 0 ? "none deployed" : "version " + status.procedureVersion())
+                + "; see `kopra procedure list`");
+        Long backupAgeSeconds = status.lastBackupAgeSeconds();
+        lines.add("Last backup:      "
+                + (backupAgeSeconds == null
+                        ? "none recorded"
+                        : "%d h %d min ago".formatted(backupAgeSeconds / 3600, backupAgeSeconds / 60 % 60)));
         lines.add("");
         lines.add(Text.formatTable(
-                List.of("NODE", "SITE", "ADDRESS", "STATE", "SHARDS", "LAGGING", "PROBLEMS"),
+                List.of("NODE", "SITE", "ADDRESS", "RELEASE", "STATE", "SHARDS", "LAGGING", "PROBLEMS"),
                 status.nodes().stream()
                         .map(node -> List.of(
                                 node.name(),
                                 node.site(),
                                 node.address(),
+                                node.release(),
                                 node.state(),
                                 node.shardCount(),
                                 node.laggingGroupCount(),

@@ -15,14 +15,22 @@ final class ProcedureJars {
 
     /** {@code body} is statements that use {@code transaction} and {@code argument}. */
     static Path compileJar(Path directory, String body) throws IOException {
+        return compileJar(directory, PROCEDURE_NAME, "", body);
+    }
+
+    /** {@code initializer} is the statements of the class's static initializer. */
+    static Path compileJar(Path directory, String procedureName, String initializer, String body) throws IOException {
         Path content = directory.resolve("content");
         Path services = Files.createDirectories(content.resolve("META-INF/services"));
         Files.writeString(services.resolve("io.kopra.api.Procedure"), "Compiled");
-        Path source = Files.writeString(content.resolve("Compiled.java"), """
+        Path source =
+                Files.writeString(content.resolve("Compiled.java"), """
                 import com.google.protobuf.ByteString;
                 import io.kopra.api.*;
 
                 public class Compiled implements Procedure {
+                    static { %s }
+
                     public String getName() {
                         return "%s";
                     }
@@ -40,7 +48,7 @@ final class ProcedureJars {
                         %s
                     }
                 }
-                """.formatted(PROCEDURE_NAME, body));
+                """.formatted(initializer, procedureName, body));
         Path jar = directory.resolve("compiled.jar");
         runTool("javac", "-cp", System.getProperty("java.class.path"), source.toString());
         runTool("jar", "cf", jar.toString(), "-C", content.toString(), ".");

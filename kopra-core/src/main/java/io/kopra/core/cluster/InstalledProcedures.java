@@ -14,8 +14,11 @@ import java.util.Set;
 final class InstalledProcedures {
     private InstalledProcedures() {}
 
-    /** A voter that has sent no heartbeat counts as having each procedure that some other voter has. */
-    static int findLackingSites(VoterSet voters, List<String> ownNames) {
+    /**
+     * A voter that has sent no heartbeat counts as having each procedure that some other voter has. If {@code isDeployed}, the
+     * map defines the procedures instead of the majority, and a voter reports no names until it has loaded them.
+     */
+    static int findLackingSites(VoterSet voters, List<String> ownNames, boolean isDeployed) {
         Map<Integer, Set<String>> namesBySite = new HashMap<>();
         Set<String> allNames = new HashSet<>();
         for (int site = 0; site < voters.getSiteCount(); site++) {
@@ -25,6 +28,12 @@ final class InstalledProcedures {
                 namesBySite.put(site, Set.copyOf(names));
                 allNames.addAll(names);
             }
+        }
+        if (isDeployed) {
+            return namesBySite.entrySet().stream()
+                    .filter(names -> names.getValue().isEmpty())
+                    .mapToInt(names -> SiteSets.of(names.getKey()))
+                    .sum();
         }
         int lackingSites = 0;
         for (String name : allNames) {

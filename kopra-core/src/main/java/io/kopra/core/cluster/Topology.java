@@ -21,7 +21,7 @@ public final class Topology {
     private final int memberId;
     private final int site;
 
-    private final List<String> procedureNames;
+    private List<String> procedureNames;
     private final Map<Integer, Member> membersById = new HashMap<>();
     private final GenerationGate generationGate = new GenerationGate();
     private Map<Integer, Peer> peersById = new LinkedHashMap<>();
@@ -97,7 +97,8 @@ public final class Topology {
 
     /** Called for each voter set whenever a peer reports other procedures than before. */
     void compareProcedures(VoterSet voters) {
-        voters.sitesLackingProcedures = InstalledProcedures.findLackingSites(voters, procedureNames);
+        voters.sitesLackingProcedures = InstalledProcedures.findLackingSites(
+                voters, procedureNames, shardMap.getProcedures().getActiveNumber() != 0);
         voters.hasHeardFromPeer =
                 getSiteCount() == 1 || voters.selectMemberSites(peer -> peer.hasSentHeartbeat) != SiteSets.of(site);
     }
@@ -105,6 +106,13 @@ public final class Topology {
     /** Returns the sorted names of the procedures that this node has installed. */
     public List<String> getProcedureNames() {
         return procedureNames;
+    }
+
+    public void setProcedureNames(List<String> names) {
+        if (!names.equals(procedureNames)) {
+            procedureNames = names;
+            listVoterSets().forEach(this::compareProcedures);
+        }
     }
 
     /** Returns the procedures that this node asks its peers to run only in child processes. */

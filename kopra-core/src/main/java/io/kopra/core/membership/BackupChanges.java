@@ -48,6 +48,9 @@ final class BackupChanges {
             case END_CUT -> {
                 if (ownsCut) {
                     clearCut(next);
+                    if (change.getFinishedBackupMillis() != 0) {
+                        next.setLastBackupMillis(change.getFinishedBackupMillis());
+                    }
                 }
             }
             case START_RESTORE -> {

@@ -2,6 +2,7 @@ package io.kopra.core.membership;
 
 import com.google.errorprone.annotations.FormatMethod;
 import io.kopra.api.KopraException;
+import io.kopra.api.ProcedureVersions;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
@@ -65,6 +66,15 @@ final class OperatorChanges {
             }
             case LIMIT_REPLICAS -> {
                 return ReplicaLimits.applyLimit(shardMap, change.getLimitReplicas());
+            }
+            case SET_PROCEDURES -> {
+                return ProcedureVersions.applyState(shardMap, change.getSetProcedures());
+            }
+            case REVOKE_KEY -> {
+                return KeyRevocations.revokeKey(shardMap, change.getRevokeKey());
+            }
+            case UNREVOKE_KEY -> {
+                return KeyRevocations.unrevokeKey(shardMap, change.getUnrevokeKey());
             }
             case KIND_NOT_SET -> throw createRefusal("The membership change has no kind");
         }

@@ -39,8 +39,9 @@ import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.RecoveredState;
 import io.kopra.core.replica.Recovery;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.transaction.ActiveProcedures;
 import io.kopra.core.transaction.Authorities;
-import io.kopra.core.transaction.Evaluator;
+import io.kopra.core.transaction.ProcedureSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,8 +56,7 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements CallHandler {
 
     private final NodeRuntime runtime;
-    private final Evaluator evaluator;
-    private final List<String> procedureNames;
+    private final ActiveProcedures procedures;
     private final BatchWriter batches;
     private final ConnectionPins connectionPins;
     /** Null once the node runs. */
@@ -70,20 +70,27 @@ public final class Node implements CallHandler {
 
     private @Nullable RunningNode running;
 
+    /** Creates a node that runs {@code procedures} whatever is deployed. */
+    public Node(NodeSettings settings, Environment environment, Map<String, Procedure> procedures) {
+        this(settings, environment, _ -> procedures);
+    }
+
     /**
      * Recovers from storage, and blocks until that is done.
      *
      * @throws IllegalStateException if the storage belongs to another node
      */
-    public Node(NodeSettings settings, Environment environment, Map<String, Procedure> procedures) {
+    public Node(NodeSettings settings, Environment environment, ProcedureSource procedureSource) {
         runtime = new NodeRuntime(settings, environment);
         connectionPins = new ConnectionPins(
                 runtime.timers(),
                 (call, onResponse) -> getRunningNode().getRoles().submitCall(call, onResponse));
-        evaluator = new Evaluator(settings.timing(), procedures);
-        procedureNames = procedures.keySet().stream().sorted().toList();
         RecoveredState state = Recovery.recoverState(environment.storage(), settings.capacity());
         recovered = state;
+        procedures = new ActiveProcedures(
+                procedureSource,
+                Objects.requireNonNullElse(state.shardMap(), ShardMap.getDefaultInstance())
+                        .getProcedures());
         batches = new BatchWriter(runtime, state.lastSequence(), state.redoSequence());
         branchMonitor = new BranchMonitor(runtime);
         joinRequester = new JoinRequester(runtime, (shardMap, member) -> becomeMember(shardMap, member, true));
@@ -147,7 +154,7 @@ public final class Node implements CallHandler {
         }
         batches.saveNodeRecord(nodeRecord);
         batches.runAfterSync(() -> {
-            running = new RunningNode(runtime, batches, nodeRecord, check, state, evaluator, procedureNames);
+            running = new RunningNode(runtime, batches, nodeRecord, check, state, procedures);
             recovered = null;
         });
     }
@@ -309,13 +316,14 @@ public final class Node implements CallHandler {
                 .setAddress(runtime.settings().address())
                 .setPeerProtocolVersion(Network.PROTOCOL_VERSION)
                 .setState(getState())
-                .addAllProcedureNames(procedureNames)
+                .addAllProcedureNames(procedures.listNames())
                 .setIsDiskFull(runtime.environment().storage().isDiskFull())
                 .putAllCounters(runtime.events().getCountsByName());
         ShardMap shardMap = getShardMap();
         if (shardMap != null) {
             status.setClusterId(shardMap.getClusterId())
                     .setShardMapVersion(shardMap.getVersion())
+                    .setProcedureVersion(shardMap.getProcedures().getActiveNumber())
                     .addAllConflictingMapAddresses(branchMonitor.listConflictingAddresses(shardMap));
         }
         if (running != null && running.isDiskVerified()) {

@@ -39,6 +39,7 @@ import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.transaction.ActiveProcedures;
 import io.kopra.core.transaction.Evaluator;
 import io.kopra.core.wire.AttachedMaps;
 import io.kopra.core.wire.BatchNotice;
@@ -59,6 +60,7 @@ final class RunningNode implements Membership.Host {
     private final BatchWriter batches;
     private final ReplicaCache replicas;
     private final Topology topology;
+    private final ActiveProcedures procedures;
     private final ClusterClocks clocks;
     private final PeerRecords peerRecords;
     private final Roles roles;
@@ -79,8 +81,9 @@ final class RunningNode implements Membership.Host {
             NodeRecord nodeRecord,
             StartupCheck check,
             RecoveredState recovered,
-            Evaluator evaluator,
-            List<String> procedureNames) {
+            ActiveProcedures procedures) {
+        this.procedures = procedures;
+        procedures.selectVersion(check.getShardMap().getProcedures());
         this.runtime = runtime;
         this.batches = batches;
         this.nodeRecord = nodeRecord;
@@ -88,7 +91,7 @@ final class RunningNode implements Membership.Host {
                 check.getShardMap(),
                 nodeRecord.getMemberId(),
                 nodeRecord.getSite(),
-                procedureNames,
+                procedures.listNames(),
                 runtime.getNowNanos());
         int incarnation = nodeRecord.getIncarnation();
         peerRecords = new PeerRecords(batches, topology, nodeRecord);
@@ -119,7 +122,7 @@ final class RunningNode implements Membership.Host {
                 recovered,
                 peerRecords,
                 isFirstRun ? 0 : nodeRecord.getMaxLeaseNanos(),
-                evaluator);
+                new Evaluator(runtime.settings().timing(), procedures));
         listingCheckpoints = new HeaderCheckpoints(topology, replicas);
         membership = new Membership(
                 runtime,
@@ -156,10 +159,7 @@ final class RunningNode implements Membership.Host {
 
         check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::runTick);
-        runtime.timers()
-                .scheduleRepeating(
-                        runtime.intervals().getTickNanos(),
-                        () -> topology.setQuarantinedProcedureNames(evaluator.listQuarantinedProcedureNames()));
+        runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::updateProcedures);
         if (nodeRecord.hasResyncBaseline()) {
             // This node votes before it has a new watermark. The disk that the old one attests lacks those votes.
             runtime.environment().syncWatermark().eraseWatermark();
@@ -194,6 +194,12 @@ final class RunningNode implements Membership.Host {
 
     void openExport(String groupId, long cutEpoch, long minClientPosition, Consumer<Optional<ReplicaExport>> onOpened) {
         ReplicaExport.openExport(localVoter, replicas, groupId, cutEpoch, minClientPosition, onOpened);
+    }
+
+    private void updateProcedures() {
+        procedures.selectVersion(topology.getShardMap().getProcedures());
+        topology.setProcedureNames(procedures.listNames());
+        topology.setQuarantinedProcedureNames(procedures.listQuarantinedNames());
     }
 
     private void runTick() {
@@ -498,6 +504,7 @@ final class RunningNode implements Membership.Host {
         List<Peer> previousPeers = List.copyOf(topology.getPeers());
         generationRequester.checkNextMap(shardMap);
         topology.adoptShardMap(shardMap, runtime.getNowNanos());
+        updateProcedures();
         batches.saveShardMap(shardMap);
         discardPeerState(ShardRecords.listUnrelatedMemberIds(previous, shardMap, nodeRecord));
         roles.grantor.handleNewMap(previous);

@@ -3,7 +3,6 @@ package io.kopra.core.transaction;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
-import io.kopra.api.Procedure;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ProcedureCall;
@@ -12,7 +11,6 @@ import io.kopra.api.proto.ResolveDeadLetter;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.StoredDeadLetter;
-import java.util.Map;
 
 /**
  * Adds the effects of a validated action to an entry. Each method returns the action's result, or throws {@link
@@ -21,7 +19,7 @@ import java.util.Map;
 final class ActionExecutor {
     private final ProcedureRunner procedureRunner;
 
-    ActionExecutor(Map<String, Procedure> procedures) {
+    ActionExecutor(ActiveProcedures procedures) {
         this.procedureRunner = new ProcedureRunner(procedures);
     }
 

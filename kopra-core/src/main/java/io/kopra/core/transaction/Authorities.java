@@ -54,9 +54,9 @@ public final class Authorities {
         }
     }
 
-    /** Throws {@code PERMISSION_DENIED} for a system group, which only the nodes write. */
+    /** Throws {@code PERMISSION_DENIED} for a system group that only the nodes write. */
     public static void checkWritable(String groupId) {
-        if (groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX)) {
+        if (Shards.isNodeOwnedGroup(groupId)) {
             throw new KopraException(
                     ErrorCode.PERMISSION_DENIED,
                     "Group '%s' has the reserved prefix '%s', and only nodes write it"

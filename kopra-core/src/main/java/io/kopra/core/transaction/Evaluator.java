@@ -3,7 +3,6 @@ package io.kopra.core.transaction;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.KopraException;
-import io.kopra.api.Procedure;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeliveryMark;
@@ -21,8 +20,6 @@ import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Delivery;
 import io.kopra.core.proto.GroupState;
-import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,20 +43,10 @@ public final class Evaluator {
 
     private final TransactionRecords transactionRecords;
     private final ActionExecutor actionExecutor;
-    private final List<Procedure> procedures;
 
-    public Evaluator(NodeSettings.Timing timing, Map<String, Procedure> procedures) {
+    public Evaluator(NodeSettings.Timing timing, ActiveProcedures procedures) {
         this.transactionRecords = new TransactionRecords(timing.deduplicationWindow());
         this.actionExecutor = new ActionExecutor(procedures);
-        this.procedures = List.copyOf(procedures.values());
-    }
-
-    public List<String> listQuarantinedProcedureNames() {
-        return procedures.stream()
-                .filter(procedure -> procedure instanceof ControlledProcedure controlled && controlled.isQuarantined())
-                .map(Procedure::getName)
-                .sorted()
-                .toList();
     }
 
     /**

@@ -14,7 +14,6 @@ import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.execution.LargeJobException;
 import io.kopra.core.model.InvariantViolationError;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,16 +22,16 @@ final class ProcedureRunner {
     /** A failure's description is stored in transaction records and dead letters. */
     private static final int MAX_DESCRIPTION_CHARS = 1_000;
 
-    private final Map<String, Procedure> procedures;
+    private final ActiveProcedures procedures;
 
-    ProcedureRunner(Map<String, Procedure> procedures) {
-        this.procedures = Map.copyOf(procedures);
+    ProcedureRunner(ActiveProcedures procedures) {
+        this.procedures = procedures;
     }
 
     /** Throws {@link KopraException} to refuse the call. */
     ActionResult runProcedure(
             ProcedureCall call, String groupId, ReadVersion version, RowReader userRows, CallControl control) {
-        Procedure procedure = procedures.get(call.getName());
+        Procedure procedure = procedures.findProcedure(call.getName());
         if (procedure == null) {
             throw new KopraException(KopraException.createError(
                             ErrorCode.PROCEDURE_FAILED,

@@ -7,6 +7,7 @@ import io.kopra.api.Procedure;
 import io.kopra.api.RowReader;
 import io.kopra.api.Transaction;
 import io.kopra.api.WriteBuffer;
+import io.kopra.api.proto.ProcedureState;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Response;
@@ -67,7 +68,9 @@ public final class TestGroup implements RowReader {
                 return body.apply(transaction, argument);
             }
         };
-        evaluator = new Evaluator(NodeSettings.Timing.DEFAULT, Map.of(procedure.getName(), procedure));
+        evaluator = new Evaluator(
+                NodeSettings.Timing.DEFAULT,
+                new ActiveProcedures(_ -> Map.of(procedure.getName(), procedure), ProcedureState.getDefaultInstance()));
     }
 
     public long getPosition() {

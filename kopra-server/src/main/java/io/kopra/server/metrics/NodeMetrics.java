@@ -63,6 +63,14 @@ public final class NodeMetrics implements AutoCloseable {
                 .forEach(binder -> binder.bindTo(registry));
         registerStatusMeters();
         registerStorageMeters();
+        registerGauge(
+                "procedure.version", () -> monitor.getShardMap().getProcedures().getActiveNumber());
+        registerGauge(
+                "procedure.version.loaded", () -> toNumber(monitor.getStatus().getProcedureNamesCount() > 0));
+        registerGauge(
+                "last.backup.timestamp.seconds",
+                () -> monitor.getShardMap().getBackup().getLastBackupMillis() / 1e3);
+        Gauge.builder("kopra.release", () -> 1).tag("release", Release.NAME).register(registry);
         registry.getPrometheusRegistry().register(this::collectStageDelays);
         peerGauges = List.of(
                 createPeerGauge("suspected", peer -> toNumber(peer.getIsSuspected())),

@@ -58,7 +58,16 @@ public final class ChildMain {
     /** The arguments are the socket file, the procedure timeout, whether the process stays when idle, and the jars. */
     public static void main(String[] arguments) throws IOException {
         Installation.preloadJdkFiles();
-        ChildMain child = new ChildMain(arguments);
+        PrintStream errorOutput = System.err;
+        ChildMain child;
+        try {
+            child = new ChildMain(arguments);
+        } catch (IOException e) {
+            // The node reports the last lines of the output, and those of a stack trace lack the cause.
+            errorOutput.println(e.getMessage());
+            Runtime.getRuntime().halt(1);
+            return;
+        }
         child.exitAfterTask(child::acceptCalls);
         child.exitAfterTask(child::timeCalls);
         // The node never writes to standard input, which closes however the node ends.

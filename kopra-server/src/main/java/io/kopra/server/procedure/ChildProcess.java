@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.logging.Logger;
 
@@ -94,8 +96,15 @@ final class ChildProcess {
 
     /** Throws {@link IOException} with the last output of the process if that has exited instead. */
     void awaitStart() throws IOException, InterruptedException {
+        awaitStart(Duration.ofNanos(Long.MAX_VALUE));
+    }
+
+    void awaitStart(Duration timeout) throws IOException, InterruptedException {
         try {
-            readyNanos.get();
+            readyNanos.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException e) {
+            throw new IOException(
+                    "A child process did not load the procedures within %d s".formatted(timeout.toSeconds()), e);
         } catch (ExecutionException e) {
             throw new IOException(Throwables.getRootCause(e).getMessage(), e);
         }

@@ -132,6 +132,15 @@ final class IsolatedRunner {
                 () -> checkSharedProcess(installation), 0, SUPERVISION_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
 
+    ChildProcess.Settings getSettings() {
+        return settings;
+    }
+
+    /** Throws {@link IOException} with the cause unless a child process loads the procedures within {@code timeout}. */
+    void awaitSharedProcess(Duration timeout) throws IOException, InterruptedException {
+        getSharedProcess().awaitStart(timeout);
+    }
+
     void checkSharedProcess(Installation installation) {
         try {
             getSharedProcess().awaitStart();

@@ -10,6 +10,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.search.Search;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -64,6 +65,11 @@ final class ProcedureMetrics {
         Gauge.builder("kopra.procedure.quarantined", () -> isQuarantined.getAsBoolean() ? 1 : 0)
                 .tags(tags)
                 .register(registry);
+    }
+
+    /** A gauge refers to one version of the procedure, while all versions share the counters. */
+    void removeGauges() {
+        Search.in(registry).tags(tags).gauges().forEach(registry::remove);
     }
 
     void recordIsolatedCall() {

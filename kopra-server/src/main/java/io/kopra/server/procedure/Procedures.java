@@ -1,11 +1,14 @@
 package io.kopra.server.procedure;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Procedure;
 import io.kopra.api.Transaction;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.JarURLConnection;
+import java.net.URI;
 import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,9 +22,14 @@ import java.util.ServiceLoader;
 import java.util.TreeMap;
 import java.util.jar.JarFile;
 
-/** The procedures on the class path and in the configured jars, each with its limits and metrics. */
+/** The procedures on the class path and in the jars of one version, each with its limits and metrics. */
 public final class Procedures implements Closeable {
-    private final Map<String, SupervisedProcedure> proceduresByName = new TreeMap<>();
+    private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(30);
+
+    private final Map<String, SupervisedProcedure> proceduresByName;
+    private final Path stateDirectory;
+    private final MeterRegistry registry;
+    private final MemoryLimits limits;
     private final IsolatedRunner isolatedRunner;
 
     /** {@code stateDirectory} keeps the quarantines across restarts, and the copies of {@code jars}. */
@@ -37,24 +45,85 @@ public final class Procedures implements Closeable {
 
     Procedures(List<Path> jars, Duration timeout, Path stateDirectory, MeterRegistry registry, MemoryLimits limits)
             throws IOException {
-        List<Path> copies = JarCopies.copyJars(jars, stateDirectory.resolve("jars"));
-        isolatedRunner = new IsolatedRunner(new ChildProcess.Settings(copies, timeout, limits.getChildHeapMib()));
-        loadProcedures(copies)
-                .forEach((name, procedure) -> proceduresByName.put(
-                        name,
-                        new SupervisedProcedure(
-                                procedure,
-                                limits,
-                                isolatedRunner,
-                                new ProcedureMetrics(name, registry),
-                                stateDirectory)));
+        this(
+                new IsolatedRunner(new ChildProcess.Settings(
+                        JarCopies.copyJars(jars, stateDirectory.resolve("jars")), timeout, limits.getChildHeapMib())),
+                stateDirectory,
+                registry,
+                limits);
+        registerGauges();
+    }
+
+    private Procedures(IsolatedRunner isolatedRunner, Path stateDirectory, MeterRegistry registry, MemoryLimits limits)
+            throws IOException {
+        this.isolatedRunner = isolatedRunner;
+        this.stateDirectory = stateDirectory;
+        this.registry = registry;
+        this.limits = limits;
+        List<Path> jars = isolatedRunner.getSettings().jars();
+        proceduresByName = Map.copyOf(Maps.transformEntries(
+                loadProcedures(jars),
+                (name, procedure) -> new SupervisedProcedure(
+                        procedure, limits, isolatedRunner, new ProcedureMetrics(name, registry), stateDirectory)));
         if (!jars.isEmpty()) {
             isolatedRunner.startSupervision();
         }
     }
 
+    /**
+     * Loads {@code jars} with the limits of this instance. Unless {@code isVerified}, a child process loads them first, so
+     * that an initializer that exits or never returns does not affect the node.
+     */
+    Procedures loadVersion(List<Path> jars, Path versionDirectory, boolean isVerified)
+            throws IOException, InterruptedException {
+        ChildProcess.Settings settings = isolatedRunner.getSettings();
+        IsolatedRunner runner =
+                new IsolatedRunner(new ChildProcess.Settings(jars, settings.procedureTimeout(), settings.heapMib()));
+        try {
+            if (!isVerified) {
+                runner.awaitSharedProcess(LOAD_TIMEOUT);
+            }
+            Procedures version = new Procedures(runner, versionDirectory, registry, limits);
+            if (version.proceduresByName.values().stream().allMatch(SupervisedProcedure::isBuiltIn)) {
+                throw new IOException("No jar lists a procedure in META-INF/services/" + Procedure.class.getName());
+            }
+            return version;
+        } catch (Throwable failure) {
+            runner.stopProcesses();
+            throw failure;
+        }
+    }
+
     public Map<String, Procedure> getProceduresByName() {
         return Map.copyOf(proceduresByName);
+    }
+
+    public List<String> listNames() {
+        return proceduresByName.keySet().stream().sorted().toList();
+    }
+
+    Path getStateDirectory() {
+        return stateDirectory;
+    }
+
+    boolean hasRunningCalls() {
+        return proceduresByName.values().stream().anyMatch(procedure -> procedure.countRunningCalls() > 0);
+    }
+
+    void registerGauges() {
+        proceduresByName.values().forEach(SupervisedProcedure::registerGauges);
+    }
+
+    void removeGauges() {
+        proceduresByName.values().forEach(SupervisedProcedure::removeGauges);
+    }
+
+    /** Evicts the jars from the JDK's cache of {@code jar:} URLs, which would keep them open after their deletion. */
+    void closeJarFiles() throws IOException {
+        for (Path jar : isolatedRunner.getSettings().jars()) {
+            URL url = URI.create("jar:" + jar.toUri().toURL() + "!/").toURL();
+            ((JarURLConnection) url.openConnection()).getJarFile().close();
+        }
     }
 
     /** Returns why calls may fail in child processes. Any thread may call this. */

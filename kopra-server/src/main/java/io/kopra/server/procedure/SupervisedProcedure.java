@@ -41,8 +41,23 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
         quarantine = delegate.getClass().getClassLoader() instanceof InstrumentingClassLoader
                 ? new Quarantine(delegate.getName(), stateDirectory, InstantSource.system())
                 : null;
+    }
+
+    void registerGauges() {
         metrics.registerQuarantine(this::isQuarantined);
-        metrics.registerRunningCalls(() -> MAX_CONCURRENT_CALLS - callPermits.availablePermits());
+        metrics.registerRunningCalls(this::countRunningCalls);
+    }
+
+    void removeGauges() {
+        metrics.removeGauges();
+    }
+
+    int countRunningCalls() {
+        return MAX_CONCURRENT_CALLS - callPermits.availablePermits();
+    }
+
+    boolean isBuiltIn() {
+        return quarantine == null;
     }
 
     @Override
@@ -58,7 +73,7 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
     /** A call that is still running may be what is stopping the node. */
     @Override
     public void close() throws IOException {
-        if (quarantine != null && callPermits.availablePermits() == MAX_CONCURRENT_CALLS) {
+        if (quarantine != null && countRunningCalls() == 0) {
             quarantine.recordCleanStop();
         }
     }

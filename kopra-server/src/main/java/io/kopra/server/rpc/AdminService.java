@@ -1,5 +1,6 @@
 package io.kopra.server.rpc;
 
+import com.google.common.base.Ascii;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
@@ -21,6 +22,8 @@ import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ListGroupsResponse;
 import io.kopra.api.proto.ListSavedCopiesRequest;
 import io.kopra.api.proto.ListSavedCopiesResponse;
+import io.kopra.api.proto.LoadProceduresRequest;
+import io.kopra.api.proto.LoadProceduresResponse;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
@@ -32,6 +35,7 @@ import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.node.Node;
+import io.kopra.server.procedure.DeployedProcedures;
 import io.kopra.server.reactor.Priority;
 import io.kopra.server.reactor.Reactor;
 import java.util.Objects;
@@ -45,11 +49,15 @@ import org.jspecify.annotations.Nullable;
 public final class AdminService extends AdminGrpc.AdminImplBase {
     private static final int MAX_QUEUED_CALLS = 4096;
 
+    /** A status travels in a header, and gRPC limits those to 8 KiB. */
+    private static final int MAX_CAUSE_CHARS = 800;
+
     private final Reactor reactor;
     private final Node node;
     private final Supplier<NodeStatus> statusReader;
     private final StatusCollector statusCollector;
     private final BackupTasks backupTasks;
+    private final DeployedProcedures procedures;
     private final Supplier<CompletableFuture<Void>> eraser;
     private final Semaphore queuePermits = new Semaphore(MAX_QUEUED_CALLS);
 
@@ -60,6 +68,7 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
             Supplier<NodeStatus> statusReader,
             StatusCollector statusCollector,
             BackupTasks backupTasks,
+            DeployedProcedures procedures,
             Supplier<CompletableFuture<Void>> eraser) {
         this.eraser = eraser;
         this.reactor = reactor;
@@ -67,6 +76,7 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
         this.statusReader = statusReader;
         this.statusCollector = statusCollector;
         this.backupTasks = backupTasks;
+        this.procedures = procedures;
     }
 
     @Override
@@ -128,6 +138,26 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
     @Override
     public void runBackupTask(BackupTask task, StreamObserver<BackupTaskResult> responses) {
         backupTasks.startTask(task, (ServerCallStreamObserver<BackupTaskResult>) responses);
+    }
+
+    @Override
+    public void loadProcedures(LoadProceduresRequest request, StreamObserver<LoadProceduresResponse> responses) {
+        runOnLoop(Priority.CONTROL, responses, onResult -> {
+            var _ = procedures.prepareVersion(request.getJarHashesList()).whenComplete((names, failure) -> {
+                if (failure == null) {
+                    onResult.accept(LoadProceduresResponse.newBuilder()
+                            .addAllProcedureNames(names)
+                            .build());
+                } else if (failure.getCause() instanceof DeployedProcedures.InvalidJarException refusal) {
+                    sendError(
+                            responses,
+                            Status.FAILED_PRECONDITION,
+                            Ascii.truncate(String.valueOf(refusal.getMessage()), MAX_CAUSE_CHARS, "..."));
+                } else {
+                    sendError(responses, Status.UNAVAILABLE, failure.getMessage());
+                }
+            });
+        });
     }
 
     @Override

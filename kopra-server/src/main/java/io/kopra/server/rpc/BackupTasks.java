@@ -6,7 +6,6 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.BackupTask;
 import io.kopra.api.proto.BackupTaskResult;
-import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RepositoryLocation;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.ClusterControl;
@@ -25,8 +24,6 @@ import io.kopra.client.KopraClient;
 import io.kopra.server.config.NodeConfig.NetworkConfig;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -126,17 +123,7 @@ public final class BackupTasks {
     }
 
     private ClientConfig createClientConfig() {
-        ShardMap shardMap = shardMapReader.get();
-        String siteName = shardMap.getMembersList().stream()
-                .filter(member -> member.getAddress().equals(network.address()))
-                .map(member -> shardMap.getSites(member.getSite()).getName())
-                .findAny()
-                .orElseThrow(() -> new KopraException(ErrorCode.UNAVAILABLE, "The node is not a member of a cluster"));
-        return new ClientConfig(
-                siteName,
-                Map.of(siteName, List.of(network.address())),
-                network.tls(),
-                Map.of(siteName, network.dialAddresses()));
+        return SelfClients.createConfig(network, shardMapReader.get());
     }
 
     private static BackupTaskResult describeFailure(RuntimeException failure) {

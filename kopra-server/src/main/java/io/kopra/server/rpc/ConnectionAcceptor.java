@@ -43,6 +43,7 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     private final ConnectionLimiter limiter;
     private final GrpcConnections grpcConnections;
     private final StreamAcceptor streams;
+    private final RevocationEnforcer revocations;
     private final AtomicLong failedHandshakeCount = new AtomicLong();
     private final RateLimiter failureLogRate = RateLimiter.create(1);
     private final ChannelGroup sockets = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
@@ -52,7 +53,9 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
             @Nullable Supplier<SslContext> sslContext,
             ConnectionLimiter limiter,
             GrpcConnections grpcConnections,
-            StreamAcceptor streams) {
+            StreamAcceptor streams,
+            RevocationEnforcer revocations) {
+        this.revocations = revocations;
         this.sslContext = sslContext;
         this.limiter = limiter;
         this.grpcConnections = grpcConnections;
@@ -108,6 +111,7 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
         socket.pipeline().addLast(new ProtocolDetector(tls, new ProtocolDetector.Listener() {
             @Override
             public void acceptGrpc(Channel channel, Credential credential) {
+                revocations.addSocket(channel, credential);
                 if (grpcConnections.tryAddSocket(channel, credential)) {
                     IoThreads.detachChannel(channel, () -> context.fireChannelRead(channel));
                 } else {
@@ -117,6 +121,7 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
 
             @Override
             public void acceptStream(Channel channel, Credential credential, StreamHello hello) {
+                revocations.addSocket(channel, credential);
                 streams.acceptStream(channel, credential, hello);
             }
         }));

@@ -71,6 +71,7 @@ public final class RpcServer {
     private final Server server;
     private final StalledStreamEvictor evictor;
     private final Future<?> evictionTimer;
+    private final Future<?> revocationTimer;
 
     /** Listens at once. {@code sslContext} is null for plaintext, where every caller has every permission. */
     public RpcServer(
@@ -85,11 +86,13 @@ public final class RpcServer {
         connectionLimiter = new ConnectionLimiter(limits);
         evictor = new StalledStreamEvictor(services.kopra());
         grpcConnections = new GrpcConnections(services.kopra(), connectionLimiter, evictor);
+        RevocationEnforcer revocations = new RevocationEnforcer(services.kopra()::getShardMap);
         acceptor = new ConnectionAcceptor(
                 sslContext,
                 connectionLimiter,
                 grpcConnections,
-                new StreamAcceptor(services, ioThreads, connectionLimiter, unfinishedMessages));
+                new StreamAcceptor(services, ioThreads, connectionLimiter, unfinishedMessages),
+                revocations);
         server = NettyServerBuilder.forAddress(new InetSocketAddress(address.getHostString(), address.getPort()))
                 .channelFactory(acceptor::createServerSocket)
                 .bossEventLoopGroup(ioThreads.getHandshakeThread())
@@ -123,6 +126,13 @@ public final class RpcServer {
                             + Throwables.getRootCause(e).getMessage(),
                     e);
         }
+        revocationTimer = ioThreads
+                .getHandshakeThread()
+                .scheduleWithFixedDelay(
+                        revocations::closeRevokedSockets,
+                        0,
+                        RevocationEnforcer.CHECK_INTERVAL.toNanos(),
+                        TimeUnit.NANOSECONDS);
         long intervalNanos = StalledStreamEvictor.CHECK_INTERVAL.toNanos();
         evictionTimer = ioThreads
                 .getHandshakeThread()
@@ -131,7 +141,7 @@ public final class RpcServer {
 
     /** An admin call acts on one node, so no other node may answer it. */
     private static ServerServiceDefinition bindAdminService(Services services) {
-        return ServerInterceptors.intercept(services.admin(), new ServerInterceptor() {
+        return ServerInterceptors.intercept(services.admin(), new AdminAuditLog(), new ServerInterceptor() {
             @Override
             public <Q, R> ServerCall.Listener<Q> interceptCall(
                     ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
@@ -202,6 +212,7 @@ public final class RpcServer {
     /** Closes the port and every connection. */
     public void stop() throws InterruptedException {
         evictionTimer.cancel(false);
+        revocationTimer.cancel(false);
         server.shutdownNow().awaitTermination(STOP_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
         acceptor.closeSockets();
     }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** What the certificate at the other end of a connection allows, and until when. */
 public final class Credential {
     /** For a node without TLS, where every caller has every permission. */
-    public static final Credential INSECURE = new Credential(Identity.NODE, 0, Long.MAX_VALUE, null);
+    public static final Credential INSECURE = new Credential(Identity.NODE, 0, Long.MAX_VALUE, null, null);
 
     private static final Duration MAX_HANDSHAKE_DURATION = Duration.ofSeconds(20);
 
@@ -31,9 +32,24 @@ public final class Credential {
     private final @Nullable String invalidReason;
     private final long certificateId;
     private final long expiryMillis;
+    private final String keyHash;
+    private final String description;
+    private volatile boolean isRevoked;
 
     private Credential(
-            @Nullable Identity identity, long certificateId, long expiryMillis, @Nullable String invalidReason) {
+            @Nullable Identity identity,
+            long certificateId,
+            long expiryMillis,
+            @Nullable String invalidReason,
+            @Nullable X509Certificate certificate) {
+        keyHash = certificate == null ? "" : hashPublicKey(certificate);
+        description = certificate == null
+                ? "subject=none"
+                : "subject=%s, serial=%x, keyHash=%s"
+                        .formatted(
+                                certificate.getSubjectX500Principal().getName(),
+                                certificate.getSerialNumber(),
+                                keyHash);
         this.identity = identity;
         this.certificateId = certificateId;
         this.expiryMillis = expiryMillis;
@@ -48,9 +64,10 @@ public final class Credential {
                     Identity.readFromCertificate(certificate),
                     Hashing.sha256().hashBytes(certificate.getSignature()).asLong(),
                     computeExpiry(session.getPeerCertificates()).toEpochMilli(),
-                    null);
+                    null,
+                    certificate);
         } catch (SSLPeerUnverifiedException | CertificateParsingException | IllegalArgumentException e) {
-            return new Credential(null, 0, 0, String.valueOf(e.getMessage()));
+            return new Credential(null, 0, 0, String.valueOf(e.getMessage()), null);
         }
     }
 
@@ -74,17 +91,39 @@ public final class Credential {
         return certificateId;
     }
 
+    /** Returns what identifies a certificate and its renewals in a revocation. */
+    public static String hashPublicKey(X509Certificate certificate) {
+        return Hashing.sha256()
+                .hashBytes(certificate.getPublicKey().getEncoded())
+                .toString();
+    }
+
+    /** Returns whether {@code revokedKeyHashes} has this key, in which case every later {@link #checkRole} fails. */
+    public boolean applyRevocations(Set<String> revokedKeyHashes) {
+        if (revokedKeyHashes.contains(keyHash)) {
+            isRevoked = true;
+        }
+        return isRevoked;
+    }
+
+    public String describeCertificate() {
+        return description;
+    }
+
     public long getExpiryMillis() {
         return expiryMillis;
     }
 
     /**
-     * Returns a refusal of {@code operationName} unless the certificate has {@code role} and has not expired. Streams call
+     * Returns a refusal of {@code operationName} unless the certificate has {@code role} and is neither expired nor revoked. Streams call
      * this for each message.
      */
     public @Nullable Status checkRole(Role role, String operationName) {
         if (identity == null) {
             return Status.UNAUTHENTICATED.withDescription(invalidReason);
+        }
+        if (isRevoked) {
+            return Status.PERMISSION_DENIED.withDescription("The connection's certificate is revoked");
         }
         if (!identity.hasRole(role)) {
             return Status.PERMISSION_DENIED.withDescription("%s requires role %s, and the certificate has role %s"

@@ -1,0 +1,75 @@
+package io.kopra.server.rpc;
+
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.RateLimiter;
+import io.kopra.api.proto.RevokedKey;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.server.security.Credential;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.logging.Logger;
+
+/** Ends the access of the keys that the shard map revokes. Only the handshake thread calls it. */
+final class RevocationEnforcer {
+    static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+    private static final Logger LOGGER = Logger.getLogger(RevocationEnforcer.class.getName());
+
+    /** Calls are refused at once. This delay lets a caller receive the reason. */
+    private static final Duration CLOSE_DELAY = Duration.ofSeconds(2);
+
+    private final RateLimiter logRate = RateLimiter.create(1);
+    private final Supplier<ShardMap> shardMapReader;
+
+    /** A socket's own thread removes it. */
+    private final Map<Channel, Credential> credentialsBySocket = new ConcurrentHashMap<>();
+
+    private List<RevokedKey> revokedKeys = List.of();
+    private Set<String> revokedKeyHashes = Set.of();
+
+    RevocationEnforcer(Supplier<ShardMap> shardMapReader) {
+        this.shardMapReader = shardMapReader;
+    }
+
+    void addSocket(Channel socket, Credential credential) {
+        closeRevokedSockets();
+        closeIfRevoked(socket, credential);
+        credentialsBySocket.put(socket, credential);
+        socket.closeFuture().addListener(_ -> credentialsBySocket.remove(socket));
+    }
+
+    void closeRevokedSockets() {
+        List<RevokedKey> keys = shardMapReader.get().getRevokedKeysList();
+        if (!keys.equals(revokedKeys)) {
+            revokedKeys = keys;
+            revokedKeyHashes = Set.copyOf(Lists.transform(keys, RevokedKey::getKeyHash));
+            credentialsBySocket.forEach(this::closeIfRevoked);
+        }
+    }
+
+    /** The close skips the handler of gRPC, which would let the open calls continue. */
+    private void closeIfRevoked(Channel socket, Credential credential) {
+        if (credential.applyRevocations(revokedKeyHashes)) {
+            if (logRate.tryAcquire()) {
+                LOGGER.warning("Closing a connection with a revoked key: remoteAddress=%s, %s"
+                        .formatted(socket.remoteAddress(), credential.describeCertificate()));
+            }
+            var _ = socket.eventLoop()
+                    .schedule(
+                            () -> {
+                                ChannelHandlerContext firstHandler =
+                                        socket.pipeline().firstContext();
+                                return firstHandler == null ? socket.close() : firstHandler.close();
+                            },
+                            CLOSE_DELAY.toNanos(),
+                            TimeUnit.NANOSECONDS);
+        }
+    }
+}

@@ -18,6 +18,14 @@ Quarantine files are kept for each version, so a fixed jar starts without a quar
 
 ## Open
 
+The manual's new sections describe the intended behavior. Only a first deployment on three sites, a call of it, and the refusal of a file that is no jar have passed.
+
+- `ProcedureDeploymentTest` fails in `checkRefusals`: `Procedures.loadProcedures` reports `ExceptionInInitializerError` without its root cause.
+  The later steps have never run: a minority down, a home without the jar, rollback, backup and restore.
+- `CertificateRevocationTest` fails: the revoked client's watch did not fail with "revoked" within 30 s. It is not known whether the node
+  kept the watch open, or the client keeps reconnecting. The later steps have never run: refused reads, the admin log, renewal, restart.
+- Error Prone, NullAway, the simulator's seeds and the other existing tests have not run on this change.
+- `docs/cli.md`, `docs/backup.md` and the upgrade section of `docs/operations.md` lack the new commands.
 - Simulator faults for deployments, with variants for the traps: a switch only in the next tick, and a final refusal while a jar is not loaded.
 - A run under load, and the time to activate small and large jars.
 - The jars of a refused deployment, and of a version that a restore evicts, stay in their groups.

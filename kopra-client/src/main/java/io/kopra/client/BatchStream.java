@@ -76,6 +76,7 @@ final class BatchStream extends FramedStream {
     private long earliestResponseDueNanos = System.nanoTime();
     private boolean isFlushScheduled;
     private boolean isConnected;
+    private boolean isDenied;
     private boolean isHoldingRequests;
     private boolean hasReceivedBytes;
 
@@ -104,6 +105,11 @@ final class BatchStream extends FramedStream {
 
     boolean isConnected() {
         return isConnected;
+    }
+
+    /** Returns whether the node has refused the hello because of the client's certificate. */
+    boolean isDenied() {
+        return isDenied;
     }
 
     boolean isHoldingRequests() {
@@ -209,7 +215,8 @@ final class BatchStream extends FramedStream {
     @Override
     protected void handleError(RequestError error) {
         List<Operation> deniedOperations = new ArrayList<>();
-        if (!isConnected && error.getCode() == ErrorCode.PERMISSION_DENIED) {
+        isDenied = !isConnected && error.getCode() == ErrorCode.PERMISSION_DENIED;
+        if (isDenied) {
             deniedOperations.addAll(unsentOperations);
             unsentOperations.clear();
         }

@@ -241,8 +241,12 @@ final class NodeEndpoint implements BatchStream.Listener {
     public void handleClosed(BatchStream stream, String cause) {
         if (stream.equals(mainStream)) {
             mainStream = null;
-            // The end of an idle connection says little about the node at its next use.
-            if (isAwaitingNode(stream)) {
+            if (stream.isDenied()) {
+                // The node is live. The next requests wait for a new connection, and fail if that is denied too.
+                suspicionCause = null;
+                reconnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
+            } else if (isAwaitingNode(stream)) {
+                // The end of an idle connection says little about the node at its next use.
                 recordSuspicion(cause);
                 reconnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
             }
@@ -270,7 +274,13 @@ final class NodeEndpoint implements BatchStream.Listener {
 
     private BatchStream openStream(StreamKind kind) {
         BatchStream stream = new BatchStream(channels.describeNode(address), flushScheduler, this);
-        channels.connectStream(stream, address, () -> stream.sendHello(kind, address));
+        Runnable connect = () -> channels.connectStream(stream, address, () -> stream.sendHello(kind, address));
+        long delayNanos = reconnectNanos - System.nanoTime();
+        if (delayNanos > 0) {
+            var _ = channels.getEventLoop().schedule(connect, delayNanos, TimeUnit.NANOSECONDS);
+        } else {
+            connect.run();
+        }
         return stream;
     }
 

@@ -1,5 +1,6 @@
 package io.kopra.server.procedure;
 
+import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Procedure;
@@ -165,7 +166,7 @@ public final class Procedures implements Closeable {
                 }
             }
         } catch (ServiceConfigurationError | LinkageError | RuntimeException e) {
-            String cause = e.getCause() == null ? "" : ": " + e.getCause();
+            String cause = e.getCause() == null ? "" : ": " + Throwables.getRootCause(e);
             throw new IOException("Cannot load a procedure: " + e + cause, e);
         } finally {
             replaceContextLoader(previousLoader);

@@ -277,7 +277,7 @@ final class NodeEndpoint implements BatchStream.Listener {
         Runnable connect = () -> channels.connectStream(stream, address, () -> stream.sendHello(kind, address));
         long delayNanos = reconnectNanos - System.nanoTime();
         if (delayNanos > 0) {
-            var _ = channels.getEventLoop().schedule(connect, delayNanos, TimeUnit.NANOSECONDS);
+            var unused = channels.getEventLoop().schedule(connect, delayNanos, TimeUnit.NANOSECONDS);
         } else {
             connect.run();
         }

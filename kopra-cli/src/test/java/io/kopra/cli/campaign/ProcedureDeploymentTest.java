@@ -59,7 +59,7 @@ class ProcedureDeploymentTest {
                             .get("last_backup_age_seconds")
                             .isJsonNull())
                     .isTrue();
-            cli.runJson("backup", "create", "--all", "--repository", repository).requireSuccess();
+            cli.runJson("backup", "create", "--repository", repository).requireSuccess();
             JsonObject status = cli.runJson("status").requireSuccess();
             assertThat(status.get("last_backup_age_seconds").getAsLong()).isBetween(0L, 600L);
             assertThat(status.get("procedure_version").getAsInt()).isEqualTo(2);

@@ -34,6 +34,7 @@ class ProcedureDeploymentTest {
     @Test
     void deploysRefusesRollsBackAndRestores() throws Exception {
         Path repository = directory.resolve("repository");
+        String backupId;
         try (OwnedCluster owner =
                         OwnedCluster.startCluster(directory.resolve("source"), TestClusters.createOptions(3));
                 KopraClient client = new KopraClient(owner.getCluster().loadClientConfig("a"))) {
@@ -59,7 +60,10 @@ class ProcedureDeploymentTest {
                             .get("last_backup_age_seconds")
                             .isJsonNull())
                     .isTrue();
-            cli.runJson("backup", "create", "--repository", repository).requireSuccess();
+            backupId = cli.runJson("backup", "create", "--repository", repository)
+                    .requireSuccess()
+                    .get("backup_id")
+                    .getAsString();
             JsonObject status = cli.runJson("status").requireSuccess();
             assertThat(status.get("last_backup_age_seconds").getAsLong()).isBetween(0L, 600L);
             assertThat(status.get("procedure_version").getAsInt()).isEqualTo(2);
@@ -77,7 +81,7 @@ class ProcedureDeploymentTest {
                         OwnedCluster.startCluster(directory.resolve("target"), TestClusters.createOptions(1));
                 KopraClient client = new KopraClient(owner.getCluster().loadClientConfig("a"))) {
             Cli cli = Cli.createWithArguments("--config", owner.getCluster().getClientConfigFile(), "--timeout", 60);
-            cli.runJson("backup", "restore", "--all", "--repository", repository)
+            cli.runJson("backup", "restore", "--all", "--repository", repository, "--backup", backupId)
                     .requireSuccess();
             assertThat(callProcedure(client)).isEqualTo(2);
         }

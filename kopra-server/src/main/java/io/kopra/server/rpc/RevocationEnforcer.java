@@ -66,7 +66,9 @@ final class RevocationEnforcer {
                             () -> {
                                 ChannelHandlerContext firstHandler =
                                         socket.pipeline().firstContext();
-                                return firstHandler == null ? socket.close() : firstHandler.close();
+                                if (firstHandler != null) {
+                                    var _ = firstHandler.close();
+                                }
                             },
                             CLOSE_DELAY.toNanos(),
                             TimeUnit.NANOSECONDS);

@@ -1,5 +1,6 @@
 package io.kopra.server;
 
+import io.kopra.core.model.UnsupportedVersionException;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.launch.SiblingProcesses;
 import io.kopra.server.metrics.LogFormatter;
@@ -17,6 +18,8 @@ public final class NodeProcess {
 
     /** EX_SOFTWARE of sysexits.h. */
     static final int FATAL_ERROR_STATUS = 70;
+
+    private static final int REFUSAL_STATUS = 1;
 
     static final int NAME_CACHE_SECONDS = 1;
 
@@ -53,10 +56,16 @@ public final class NodeProcess {
     public static void haltProcess(Throwable failure) {
         try {
             String threadName = Thread.currentThread().getName();
-            LOGGER.log(Level.SEVERE, "Halting after a fatal error on thread " + threadName + ": " + failure, failure);
+            if (failure instanceof UnsupportedVersionException) {
+                LOGGER.severe("Stopping: " + failure.getMessage());
+            } else {
+                LOGGER.log(
+                        Level.SEVERE, "Halting after a fatal error on thread " + threadName + ": " + failure, failure);
+            }
             LogFormatter.flushRecords();
         } finally {
-            Runtime.getRuntime().halt(FATAL_ERROR_STATUS);
+            Runtime.getRuntime()
+                    .halt(failure instanceof UnsupportedVersionException ? REFUSAL_STATUS : FATAL_ERROR_STATUS);
         }
     }
 

@@ -3,6 +3,9 @@ package io.kopra.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableList;
+import io.kopra.core.model.ClusterVersions;
+import io.kopra.core.model.SupportedVersions;
+import io.kopra.core.model.UnsupportedVersionException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -70,7 +73,7 @@ public final class DataDirectory implements Closeable {
     /**
      * Opens and locks the directory, and initializes it if it is missing or empty.
      *
-     * @throws IOException if it is in use, holds foreign files or has an unknown format version
+     * @throws IOException if it is in use, holds foreign files, or has a format or cluster version that this build lacks
      */
     public static DataDirectory open(Path path) throws IOException {
         if (Files.exists(path) && !Files.isDirectory(path)) {
@@ -139,8 +142,33 @@ public final class DataDirectory implements Closeable {
                 throw new IOException("The data directory %s has format '%s', but this build reads only %s"
                         .formatted(path, format, knownFormats));
             }
+            checkClusterVersion(
+                    format.equals(FORMAT)
+                            ? ClusterVersionFile.readVersion(openPath.resolve(DATA_DIRECTORY))
+                            : ClusterVersions.FIRST,
+                    path);
             return format;
         }
+    }
+
+    private static void checkClusterVersion(int version, Path path) throws IOException {
+        try {
+            if (version != 0) {
+                SupportedVersions.BUILD.requireVersion(version, "The data directory " + path);
+            }
+        } catch (UnsupportedVersionException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /** Returns 0 if the data has no label. */
+    int readClusterVersion() throws IOException {
+        return ClusterVersionFile.readVersion(getOpenPath().resolve(DATA_DIRECTORY));
+    }
+
+    synchronized void writeClusterVersion(int version) throws IOException {
+        checkNames();
+        ClusterVersionFile.writeVersion(getOpenPath().resolve(DATA_DIRECTORY), version);
     }
 
     private static DataDirectory lockDirectory(Path path) throws IOException {

@@ -209,6 +209,24 @@ public final class DiskStorage implements Storage, Closeable {
     }
 
     @Override
+    public int getClusterVersion() {
+        try {
+            return directory.readClusterVersion();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read the cluster version: " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public void saveClusterVersion(int version) {
+        try {
+            directory.writeClusterVersion(version);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot save cluster version %d: %s".formatted(version, e.getMessage()), e);
+        }
+    }
+
+    @Override
     public boolean isDiskFull() {
         return diskSpace.isDiskFull();
     }

@@ -51,6 +51,7 @@ public record DirectSender(NodeRuntime runtime, int memberId) {
     private Frame.Builder createFrame(ShardMap shardMap) {
         return Frame.newBuilder()
                 .setFormatVersion(Network.PROTOCOL_VERSION)
+                .setClusterVersion(runtime.clusterVersion().getVersion())
                 .setClusterId(shardMap.getClusterId())
                 .setSenderMemberId(memberId)
                 .setSenderAddress(runtime.settings().address())

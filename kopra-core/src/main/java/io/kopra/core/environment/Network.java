@@ -4,7 +4,7 @@ import io.kopra.core.proto.Frame;
 
 /** One-way delivery of frames to other nodes. */
 public interface Network {
-    /** The version of the peer protocol. */
+    /** The version of the connections, of a frame's header and of handshakes. Messages depend on the cluster version instead. */
     int PROTOCOL_VERSION = 6;
 
     /** An upper bound on an encoded frame. */

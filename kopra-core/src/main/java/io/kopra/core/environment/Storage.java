@@ -39,6 +39,14 @@ public interface Storage {
     /** Returns a view that has the writes of every batch whose {@code onWritten} has run, and maybe later ones. */
     StoreSnapshot acquireSnapshot();
 
+    /** Returns the last argument of {@link #saveClusterVersion}, or 0. Storage that no later process opens need not keep it. */
+    default int getClusterVersion() {
+        return 0;
+    }
+
+    /** Labels the data, so that a build without {@code version} refuses to open it. Blocks until the label is durable. */
+    default void saveClusterVersion(int version) {}
+
     /** Returns whether free disk space is below the reserve that deletes, compaction and recovery need. */
     boolean isDiskFull();
 

@@ -135,8 +135,14 @@ final class Controller {
         if (ProvisionalMaps.isProvisional(shardMap)) {
             return raiseVersionIfUnanswered(raiseVersionIfForced(shardMap, planned), observations);
         }
-        return planned.getVersion() > shardMap.getVersion()
-                ? raiseVersionIfForced(shardMap, planned)
+        if (planned.getVersion() > shardMap.getVersion()) {
+            return raiseVersionIfForced(shardMap, planned);
+        }
+        // The map that finalized an upgrade may be lost, although members use its cluster version.
+        ShardMap upgraded =
+                UpgradeChanges.raiseVersion(shardMap, runtime.clusterVersion().getVersion());
+        return upgraded.getVersion() > shardMap.getVersion()
+                ? upgraded
                 : backupChanges.endExpiredCut(shardMap, runtime.getNowNanos());
     }
 

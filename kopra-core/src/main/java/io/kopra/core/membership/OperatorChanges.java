@@ -61,6 +61,9 @@ final class OperatorChanges {
                 IntStream.range(0, shardMap.getShardsCount())
                         .forEach(index -> changes.editor.startGeneration(index, token, true));
             case FORCE_START, SELECT_MAP -> {}
+            case FINALIZE_UPGRADE -> {
+                return UpgradeChanges.finalizeUpgrade(shardMap, change.getFinalizeUpgrade());
+            }
             case BACKUP -> {
                 return BackupChanges.applyChange(shardMap, change.getBackup());
             }

@@ -8,6 +8,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.SupportedVersions;
 import io.kopra.core.model.TargetShards;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -25,7 +26,7 @@ public final class ShardMaps {
     private ShardMaps() {}
 
     /**
-     * Returns a map with version 1 and epochs 1. {@link BlockLayout} assigns the shards.
+     * Returns a map with version 1, epochs 1 and this build's highest cluster version. {@link BlockLayout} assigns the shards.
      *
      * @param nodes the name, site index and address of each node; they get member ids 1 to n, in this order
      * @throws IllegalArgumentException if the topology is invalid
@@ -62,6 +63,7 @@ public final class ShardMaps {
                 .addAllMembers(members)
                 .setLastMemberId(nodes.size())
                 .setHasBlockLayout(true)
+                .setClusterVersion(SupportedVersions.BUILD.highest())
                 .build();
     }
 

@@ -52,6 +52,7 @@ public final class MapTransitions {
                 next.getVersion() > previous.getVersion() && MapBranches.descendsFrom(next, previous),
                 "a map descends from its predecessor, with a higher version");
         requireRule(next.getLastMemberId() >= previous.getLastMemberId(), "last_member_id never falls");
+        requireRule(next.getClusterVersion() >= previous.getClusterVersion(), "cluster_version never falls");
         requireRule(
                 !ProvisionalMaps.isProvisional(next)
                         || MapBranches.hashLayout(next) == MapBranches.hashLayout(previous),

@@ -7,7 +7,17 @@ import java.time.Duration;
  *
  * @param address where other nodes reach this one, as host:port
  */
-public record NodeSettings(String nodeName, String address, Timing timing, Capacity capacity, ReadPolicy readPolicy) {
+public record NodeSettings(
+        String nodeName,
+        String address,
+        Timing timing,
+        Capacity capacity,
+        ReadPolicy readPolicy,
+        SupportedVersions supportedVersions) {
+    public NodeSettings(String nodeName, String address, Timing timing, Capacity capacity, ReadPolicy readPolicy) {
+        this(nodeName, address, timing, capacity, readPolicy, SupportedVersions.BUILD);
+    }
+
     /** Which replicas serve current reads without a message to another site. */
     public enum ReadPolicy {
         /** The leader, and each full replica that reads the group often. */

@@ -26,10 +26,13 @@ import io.kopra.core.fork.SavedCopies;
 import io.kopra.core.membership.BranchMonitor;
 import io.kopra.core.membership.startup.JoinRequester;
 import io.kopra.core.membership.startup.StartupCheck;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.SupportedVersions;
+import io.kopra.core.model.UnsupportedVersionException;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeRecord;
@@ -78,7 +81,7 @@ public final class Node implements CallHandler {
     /**
      * Recovers from storage, and blocks until that is done.
      *
-     * @throws IllegalStateException if the storage belongs to another node
+     * @throws IllegalStateException if the storage belongs to another node, or this build lacks its cluster version
      */
     public Node(NodeSettings settings, Environment environment, ProcedureSource procedureSource) {
         runtime = new NodeRuntime(settings, environment);
@@ -100,7 +103,12 @@ public final class Node implements CallHandler {
                 throw new IllegalStateException("The data directory belongs to node %s of cluster %s, not to node %s"
                         .formatted(nodeRecord.getNodeName(), nodeRecord.getClusterId(), settings.nodeName()));
             }
-            startCheck(nodeRecord, Objects.requireNonNull(state.shardMap()), false);
+            ShardMap shardMap = Objects.requireNonNull(state.shardMap());
+            runtime.clusterVersion()
+                    .raiseVersion(
+                            Math.max(environment.storage().getClusterVersion(), ClusterVersions.getVersion(shardMap)),
+                            "The data");
+            startCheck(nodeRecord, shardMap, false);
         }
     }
 
@@ -126,6 +134,7 @@ public final class Node implements CallHandler {
     }
 
     private void becomeMember(ShardMap shardMap, Member member, boolean isNewMember) {
+        runtime.clusterVersion().raiseVersion(ClusterVersions.getVersion(shardMap), "The cluster");
         NodeRecord nodeRecord = NodeRecord.newBuilder()
                 .setClusterId(shardMap.getClusterId())
                 .setNodeName(member.getNodeName())
@@ -148,6 +157,7 @@ public final class Node implements CallHandler {
     private void startIncarnation() {
         StartupCheck check = Objects.requireNonNull(startupCheck);
         RecoveredState state = Objects.requireNonNull(recovered);
+        runtime.clusterVersion().raiseVersion(ClusterVersions.getVersion(check.getShardMap()), "The cluster");
         NodeRecord nodeRecord = check.createNextRecord();
         if (!Objects.equals(check.getShardMap(), state.shardMap())) {
             batches.saveShardMap(check.getShardMap());
@@ -159,8 +169,10 @@ public final class Node implements CallHandler {
         });
     }
 
+    /** Throws {@link UnsupportedVersionException}, before any change, if this build lacks the cluster's version. */
     public void receiveFrame(Frame frame) {
-        if (frame.getFormatVersion() != Network.PROTOCOL_VERSION) {
+        if (frame.getFormatVersion() != Network.PROTOCOL_VERSION
+                || (frame.getClusterVersion() != runtime.clusterVersion().getVersion() && !tryAdmitVersion(frame))) {
             return;
         }
         if (running != null) {
@@ -178,6 +190,26 @@ public final class Node implements CallHandler {
         if (shardMap != null) {
             branchMonitor.recordFrame(frame, shardMap);
         }
+    }
+
+    /** Returns whether to handle a frame with another cluster version. A sender that is behind learns of that from this node's frames. */
+    private boolean tryAdmitVersion(Frame frame) {
+        int version = frame.getClusterVersion();
+        if (version == 0) {
+            return true;
+        }
+        SupportedVersions supported = runtime.settings().supportedVersions();
+        ShardMap shardMap = getShardMap();
+        if (shardMap == null) {
+            supported.requireVersion(version, "The cluster");
+        } else if (!frame.getClusterId().equals(shardMap.getClusterId())) {
+            return false;
+        } else if (running != null) {
+            running.raiseClusterVersion(version);
+        } else {
+            runtime.clusterVersion().raiseVersion(version, "The cluster");
+        }
+        return version >= supported.getLowest();
     }
 
     @Override
@@ -315,6 +347,8 @@ public final class Node implements CallHandler {
                 .setNodeName(runtime.settings().nodeName())
                 .setAddress(runtime.settings().address())
                 .setPeerProtocolVersion(Network.PROTOCOL_VERSION)
+                .setClusterVersion(runtime.clusterVersion().getVersion())
+                .setHighestClusterVersion(runtime.settings().supportedVersions().highest())
                 .setState(getState())
                 .addAllProcedureNames(procedures.listNames())
                 .setIsDiskFull(runtime.environment().storage().isDiskFull())
@@ -397,6 +431,16 @@ public final class Node implements CallHandler {
      * KopraException} if the node is not running.
      */
     public void changeMembership(MembershipChange change, Consumer<@Nullable RequestError> onFinished) {
+        int highestVersion = runtime.settings().supportedVersions().highest();
+        int requestedVersion = Math.max(
+                change.getFinalizeUpgrade().getClusterVersion(),
+                change.getSelectMap().getClusterVersion());
+        if (requestedVersion > highestVersion) {
+            throw new KopraException(
+                    ErrorCode.INVALID_REQUEST,
+                    "The build of %s supports cluster versions up to %d, not %d"
+                            .formatted(runtime.settings().nodeName(), highestVersion, requestedVersion));
+        }
         if (change.hasSelectMap()) {
             selectMap(change.getSelectMap());
             batches.runAfterSync(() -> onFinished.accept(null));

@@ -22,6 +22,7 @@ import io.kopra.core.membership.startup.GenerationRequester;
 import io.kopra.core.membership.startup.RollbackGuard;
 import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.membership.startup.StartupCheck;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Call;
@@ -314,6 +315,7 @@ final class RunningNode implements Membership.Host {
     private Frame.Builder createFrame() {
         return Frame.newBuilder()
                 .setFormatVersion(Network.PROTOCOL_VERSION)
+                .setClusterVersion(runtime.clusterVersion().getVersion())
                 .setClusterId(getShardMap().getClusterId())
                 .setSenderMemberId(topology.getMemberId())
                 .setSenderIncarnation(localVoter.incarnation())
@@ -490,9 +492,18 @@ final class RunningNode implements Membership.Host {
         }
     }
 
+    /** An open frame has the previous version in its header, so it must get no further message. */
+    void raiseClusterVersion(int version) {
+        if (!runtime.clusterVersion().isAtLeast(version)) {
+            runtime.clusterVersion().raiseVersion(version, "The cluster");
+            messenger.flushFrames(Long.MAX_VALUE);
+        }
+    }
+
     /** Switches to a newer map. Messages made under the old one leave first, with its version. */
     @Override
     public void adoptShardMap(ShardMap shardMap) {
+        raiseClusterVersion(ClusterVersions.getVersion(shardMap));
         String loss = Runs.findLossInMap(nodeRecord, getShardMap(), shardMap, membership.getCopiedJoinEpochs());
         if (loss != null) {
             Runs.reportLossInMap(runtime, nodeRecord, getShardMap(), shardMap, loss);

@@ -14,7 +14,8 @@ public record NodeRuntime(
         Timers timers,
         EventCounts events,
         StageHistograms stages,
-        RequestIds requestIds) {
+        RequestIds requestIds,
+        ClusterVersionGate clusterVersion) {
     public NodeRuntime(NodeSettings settings, Environment environment) {
         this(
                 settings,
@@ -23,7 +24,8 @@ public record NodeRuntime(
                 new Timers(environment.clock()),
                 new EventCounts(),
                 new StageHistograms(),
-                new RequestIds(environment.random()));
+                new RequestIds(environment.random()),
+                new ClusterVersionGate(settings.supportedVersions(), environment.storage()));
     }
 
     public long getNowNanos() {

@@ -10,6 +10,9 @@ public final class Hardware {
     public final SimulatedStore store;
     public SyncWatermark watermark = new HeapSyncWatermark();
 
+    /** The durable label of the data, or 0. */
+    public int clusterVersion;
+
     /** Stops the event loop. Clocks keep running. */
     public final Suspension pause = new Suspension();
 

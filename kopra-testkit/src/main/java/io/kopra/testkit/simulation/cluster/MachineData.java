@@ -27,7 +27,12 @@ public final class MachineData {
         private Backup(int memberId, int lossCount, Hardware hardware) {
             this.lossCount = lossCount;
             this.memberId = memberId;
-            restoreDisk = hardware.disk.copyFiles();
+            Runnable restoreFiles = hardware.disk.copyFiles();
+            int clusterVersion = hardware.clusterVersion;
+            restoreDisk = () -> {
+                restoreFiles.run();
+                hardware.clusterVersion = clusterVersion;
+            };
             restoreStore = hardware.store.copyFlushedVersion();
         }
     }

@@ -80,6 +80,16 @@ final class SimulatedStorage implements Storage {
     }
 
     @Override
+    public int getClusterVersion() {
+        return hardware.clusterVersion;
+    }
+
+    @Override
+    public void saveClusterVersion(int version) {
+        hardware.clusterVersion = version;
+    }
+
+    @Override
     public boolean isDiskFull() {
         return hardware.fullDisk.isSuspended();
     }

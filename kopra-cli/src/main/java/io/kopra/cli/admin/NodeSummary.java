@@ -96,6 +96,11 @@ public record NodeSummary(
         if (status.getBackfillGroupCount() > 0) {
             problems.add("fetching the rows of %d groups".formatted(status.getBackfillGroupCount()));
         }
+        if (status.getLostRowsGroupIdsCount() > 0) {
+            problems.add(("no voter supplies the current rows of group %s (%d shards have such groups). If disks were"
+                            + " restored from copies, run `kopra node recover`")
+                    .formatted(status.getLostRowsGroupIds(0), status.getLostRowsGroupIdsCount()));
+        }
         addFindings(problems, status);
         return new NodeSummary(
                 member.getNodeName(),

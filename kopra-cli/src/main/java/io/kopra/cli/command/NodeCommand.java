@@ -411,11 +411,11 @@ public final class NodeCommand {
     @Command(
             name = "recover",
             description = {
-                "Bring back shards that have lost a majority of their voters for good. Commits may be lost.",
+                "Bring back shards that have lost a majority of their voters, or all current rows of a group, for good. Commits may be lost.",
                 "Without --accept-data-loss it only says what is at risk."
             })
     static final class Recover extends ChangeCommand {
-        @Parameters(paramLabel = "LOST_NODE", arity = "1..*", description = "Every node whose data is gone.")
+        @Parameters(paramLabel = "LOST_NODE", arity = "0..*", description = "Every node whose data is gone.")
         Set<String> lostNames = Set.of();
 
         @Option(names = "--accept-data-loss", description = "Give up the data of the lost nodes.")
@@ -429,16 +429,23 @@ public final class NodeCommand {
             shardMap.getMembersList().stream()
                     .filter(member -> member.getState() == MemberState.INVITED)
                     .forEach(member -> lostIds.remove(member.getMemberId()));
-            MembershipChange.Builder change = MembershipChange.newBuilder()
-                    .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(lostIds));
+            LostMembers.Builder lost = LostMembers.newBuilder().addAllMemberIds(lostIds);
+            view.statuses()
+                    .forEach((memberId, status) -> status.getLostRowsGroupIdsList()
+                            .forEach(groupId -> lost.putLostRowsMemberIds(groupId, memberId)));
+            MembershipChange.Builder change = MembershipChange.newBuilder().setDeclareLost(lost);
             Set<Integer> shards = new TreeSet<>(ShardRecords.listShardsLosingMajority(shardMap, lostIds));
+            shards.addAll(
+                    ShardMaps.selectRejoiningMembers(shardMap, lost.build()).keySet());
             IntStream.range(0, shardMap.getShardsCount())
                     .filter(shard -> shardMap.getShards(shard).getIsRecovering())
                     .forEach(shards::add);
             if (shards.isEmpty() && !ShardMaps.requiresForcedReconfiguration(shardMap, change.build())) {
                 throw new CommandException(
                         "INVALID_REQUEST",
-                        "Every shard has a majority without these nodes. Restart them empty, or use `kopra node replace`");
+                        lostNames.isEmpty()
+                                ? "No node reports lost rows. Name the nodes whose data is gone"
+                                : "Every shard has a majority without these nodes. Restart them empty, or use `kopra node replace`");
             }
             if (!acceptsDataLoss) {
                 throw new CommandException("CONFIRMATION_REQUIRED", describeRisk(shardMap, shards, lostIds));
@@ -511,7 +518,7 @@ public final class NodeCommand {
                             ShardRecords.countSources(shardMap.getShards(shard), id -> !lostIds.contains(id)) == 0)
                     .count();
             return """
-                    Nothing was changed. %d of %d shards have lost a majority, and %d of them every replica. In those shards:
+                    Nothing was changed. %d of %d shards have lost a majority or current rows, and %d of them every replica. In those shards:
                     - acknowledged commits that only the lost nodes held are lost, and positions can repeat;
                     - a group whose full replicas are all lost comes back empty;
                     - queued messages to or from their groups may be lost or applied twice.

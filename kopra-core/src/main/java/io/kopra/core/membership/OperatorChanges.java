@@ -55,8 +55,11 @@ final class OperatorChanges {
             case DECOMMISSION -> changes.retireNode(change.getDecommission(), MemberState.LEAVING);
             case REPLACE -> changes.replaceNode(change.getReplace());
             case SET_ADDRESS -> changes.setAddress(change.getSetAddress());
-            case DECLARE_LOST ->
+            case DECLARE_LOST -> {
                 changes.declareLost(Set.copyOf(change.getDeclareLost().getMemberIdsList()), executorId, token);
+                ShardMaps.selectRejoiningMembers(shardMap, change.getDeclareLost())
+                        .forEach((index, member) -> changes.recoverLostRows(index, member, token));
+            }
             case DECLARE_ROLLBACK ->
                 IntStream.range(0, shardMap.getShardsCount())
                         .forEach(index -> changes.editor.startGeneration(index, token, true));
@@ -174,6 +177,14 @@ final class OperatorChanges {
             hasStartedRecovery = true;
         });
         vacateMembers(editor, lostIds);
+    }
+
+    /** Only a joining member decides that rows are lost, so one voter gives up its vote and keeps its data. */
+    private void recoverLostRows(int index, Member voter, long token) {
+        editor.startJoin(index, voter.getSite(), voter.getMemberId());
+        editor.startRecovery(index);
+        editor.startGeneration(index, token, true);
+        hasStartedRecovery = true;
     }
 
     /** Gives up the data of {@code lostIds}. Their nodes can rejoin only as empty ones. */

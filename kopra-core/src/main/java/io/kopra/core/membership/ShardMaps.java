@@ -1,5 +1,11 @@
 package io.kopra.core.membership;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.Objects;
+import java.util.Collections;
+import io.kopra.api.proto.LostMembers;
+import io.kopra.api.Shards;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.MembershipChange;
@@ -94,10 +100,30 @@ public final class ShardMaps {
         if (shardMap.getRecoveryMemberId() != ShardRecords.NO_MEMBER) {
             return lostIds.contains(shardMap.getRecoveryMemberId());
         }
+        if (change.getDeclareLost().containsLostRowsMemberIds(ShardRecords.SYSTEM_GROUP_ID)) {
+            return selectRejoiningMembers(shardMap, change.getDeclareLost())
+                    .containsKey(ShardRecords.computeSystemShard(shardMap));
+        }
         Shard systemShard = ShardRecords.getSystemShard(shardMap);
         return !lostIds.isEmpty()
                 && ShardRecords.countVoters(systemShard, id -> !lostIds.contains(id))
                         < ShardRecords.getMajority(systemShard);
+    }
+
+    /** Returns, by shard, the voter that joins again to recover lost rows. A shard with a join or a lost member waits for that. */
+    public static SortedMap<Integer, Member> selectRejoiningMembers(ShardMap shardMap, LostMembers lost) {
+        SortedMap<Integer, Member> membersByShard = new TreeMap<>();
+        lost.getLostRowsMemberIdsMap().forEach((groupId, memberId) -> {
+            int index = Shards.computeShard(groupId, shardMap.getShardsCount());
+            Shard shard = shardMap.getShards(index);
+            if (shard.getJoinsCount() == 0
+                    && shard.getMemberIdsCount() > 1
+                    && shard.getMemberIdsList().contains(memberId)
+                    && Collections.disjoint(shard.getMemberIdsList(), lost.getMemberIdsList())) {
+                membersByShard.put(index, Objects.requireNonNull(ShardRecords.findMemberById(shardMap, memberId)));
+            }
+        });
+        return membersByShard;
     }
 
     private static void validateNodeCount(ShardMap.Builder shardMap, int site) {

@@ -60,6 +60,7 @@ final class Inspector {
                 .setUnreadChangeCount(roles.backgroundRepair.estimateOverdueChanges())
                 .setLearningShardCount(roles.rowFetcher.countLearnedShards())
                 .setBackfillGroupCount(roles.rowFetcher.getBackfillGroupCount())
+                .addAllLostRowsGroupIds(roles.learner.getLostRowsDetector().listGroupIds())
                 .setStandbyShardCount(roles.standby.getShardCount())
                 .setShedShardCount(roles.shedding.countShedShards())
                 .addAllSuccessions(roles.takeovers.listOwnSuccessions())

@@ -133,7 +133,7 @@ final class Roles {
     private final ClusterClocks clocks;
     final Takeovers takeovers;
     private final Retention retention;
-    private final Learner learner;
+    final Learner learner;
     private final FullDiskBypass fullDiskBypass;
     private final Acceptor acceptor;
     private final BatchFollower batchFollower;
@@ -430,10 +430,7 @@ final class Roles {
             }
             case LEARN -> {
                 learner.handleLearn(
-                        replica,
-                        SiteSets.remove(voters.getLiveSites(), localVoter.getSite()),
-                        site,
-                        message.getLearn());
+                        replica, voters, site, message.getHistoryPoint().getHasRows(), message.getLearn());
                 repairer.requestElectionIfRefused(replica, message.getLearn());
             }
             case POSITION_QUERY -> currentReads.handleQuery(replica, site, message.getPositionQuery());

@@ -1,5 +1,6 @@
 package io.kopra.core.paxos;
 
+import io.kopra.core.model.SiteSets;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
@@ -58,6 +59,7 @@ public final class Learner {
     private final LongPredicate pacer;
     private final Predicate<Entry> isDeleteOnly;
     private final MissedLogScanner missedLogs;
+    private final LostRowsDetector lostRows;
 
     /** The replies that a full disk has taken, and that the storage's spare bytes do not reflect yet. */
     private long unwrittenBytes;
@@ -78,6 +80,7 @@ public final class Learner {
         this.batches = batches;
         this.replicaLog = replicaLog;
         this.retention = retention;
+        lostRows = new LostRowsDetector(runtime, groupMessenger.localVoter().topology());
         missedLogs = new MissedLogScanner(runtime, groupMessenger.localVoter(), this::sendFetch);
     }
 
@@ -253,17 +256,37 @@ public final class Learner {
                 : Math.clamp(2L * fetch.getPreviousReplyBytes(), TARGET_REPLY_BYTES, MAX_REPLY_BYTES);
     }
 
-    /** Returns whether {@code learn} would drop rows that no live site can replace. A recovery may still need them. */
-    private static boolean dropsLastRows(Replica replica, int otherLiveSites, Learn learn) {
-
-        return replica.hasRows()
-                && replica.getCommitPosition() > 0
-                && learn.getFirstPosition() - 1 > replica.getCommitPosition()
-                && (Placements.getRowSites(learn.getState().getPlacement()) & otherLiveSites) == 0;
+    public LostRowsDetector getLostRowsDetector() {
+        return lostRows;
     }
 
-    public void handleLearn(Replica replica, int otherLiveSites, int site, Learn learn) {
-        if (dropsLastRows(replica, otherLiveSites, learn)) {
+    /** Asks the other live full sites, after the replica has refused a skip from {@code site}, which has no rows. */
+    private void fetchFromRowSites(Replica replica, VoterSet voters, int site, Learn learn) {
+        if (SiteSets.countSites(voters.getLiveSites()) == voters.getSiteCount()) {
+            lostRows.recordFailure(replica, learn.getStablePosition());
+        }
+        if (runtime.getNowNanos() < replica.getActivity().nextFetchRepeatNanos) {
+            return;
+        }
+        replica.getActivity().nextFetchRepeatNanos =
+                runtime.getNowNanos() + runtime.intervals().getRetryNanos();
+        int rowSites = Placements.getRowSites(learn.getState().getPlacement()) & voters.getLiveSites();
+        for (int rowSite = 0; rowSite < voters.getSiteCount(); rowSite++) {
+            if (SiteSets.contains(rowSites, rowSite)
+                    && rowSite != site
+                    && rowSite != groupMessenger.localVoter().getSite()) {
+                sendFetch(replica, rowSite, Fetch.newBuilder().setIsBackground(learn.getIsBackground()));
+            }
+        }
+    }
+
+    /** A replica drops its rows only for a sender with later ones. After a loss of disks, they may be the last. */
+    public void handleLearn(Replica replica, VoterSet voters, int site, boolean senderHasRows, Learn learn) {
+        if (replica.hasRows()
+                && replica.getCommitPosition() > 0
+                && learn.getFirstPosition() - 1 > replica.getCommitPosition()
+                && !senderHasRows) {
+            fetchFromRowSites(replica, voters, site, learn);
             return;
         }
         if (!runtime.isDiskFull()) {
@@ -348,6 +371,7 @@ public final class Learner {
         GroupRecord.Builder record = GroupRecord.newBuilder().setPromisedBallot(learn.getPromisedBallot());
         if (lastSkipped > commitPosition) {
             runtime.countEvent(EventCounts.Event.SKIPS);
+            lostRows.clearFailures(replica);
             record.setDropsRows(replica.hasRows() && commitPosition > 0)
                     .setSkip(Skip.newBuilder().setPosition(lastSkipped).setState(learn.getState()));
         }

@@ -31,7 +31,7 @@ public final class Activity {
     /** The earliest time of the next request for missing entries. */
     public long nextFetchNanos;
 
-    /** The earliest time at which a reply that a storage backlog drops is requested again at once. */
+    /** The earliest time at which a reply that this replica has dropped is requested again at once. */
     public long nextFetchRepeatNanos;
 
     /** The earliest time of the next query that marks lagging replicas. */

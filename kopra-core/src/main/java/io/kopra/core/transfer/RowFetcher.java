@@ -1,5 +1,7 @@
 package io.kopra.core.transfer;
 
+import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.SiteSets;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.core.cluster.Topology;
@@ -244,6 +246,11 @@ public final class RowFetcher {
     /** The work index repeats a transfer that has ended. */
     private void stallTransfer(RowTransfer transfer) {
         transfer.phase = RowTransfer.Phase.STALLED;
+        Replica replica = transfer.replica;
+        VoterSet voters = topology.findVotersIfVoting(replica.getShard());
+        if (voters != null && SiteSets.countSites(voters.getLiveSites()) == voters.getSiteCount()) {
+            learner.getLostRowsDetector().recordFailure(replica, replica.getStablePosition());
+        }
         if (!transfer.hasStoredRange()) {
             endTransfer(transfer);
         }
@@ -298,6 +305,7 @@ public final class RowFetcher {
                         decoded, groupId -> Objects.requireNonNull(unfinishedTransfers.get(groupId)).replica);
             }
             admittedByIndex.forEach((index, transfer) -> {
+                learner.getLostRowsDetector().clearFailures(transfer.replica);
                 transfer.recordRange(chunk.getRowRanges(index), runtime.getNowNanos());
                 if (transfer.phase != RowTransfer.Phase.STREAMING) {
                     unfinishedTransfers.remove(transfer.replica.getGroupId());

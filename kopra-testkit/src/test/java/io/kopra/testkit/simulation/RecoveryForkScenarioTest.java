@@ -1,5 +1,8 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.core.model.SiteSets;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.RequestError;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -137,6 +140,32 @@ class RecoveryForkScenarioTest {
         script.runFor(10 * LEASE_NANOS);
 
         forked.assertLostCommitsAreSaved(groupId);
+    }
+
+    /** The system shard has a majority again, but D decides maps alone until C's join has ended. */
+    @Test
+    void onlyTheExecutorOfARecoveryChangesTheMap() {
+        ScriptedCluster script = ScriptedCluster.startWithGroup();
+        MoveScript moves = new MoveScript(script);
+        Runnable deliverCopies = script.dropCopyMessages(sent -> sent.sender().getSite() == C && sent.request().hasListHeaders());
+        List.of(A, B).forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        Runnable restart = script.getMachine(C).getData().wipeDisks();
+        script.runFor(5 * LEASE_NANOS);
+        LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(1, 2, 3));
+        assertThat(script.changeMembership(D, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
+                .isNull();
+        script.runUntil(() -> moves.getShard().getMemberIds(A) > 8 && moves.getShard().getMemberIds(B) > 8);
+        restart.run();
+        script.runUntil(() -> ShardRecords.getSystemShard(moves.getLatestMap()).getJoiningSites() == SiteSets.of(C));
+        script.runFor(2 * LEASE_NANOS);
+        assertThat(moves.getLatestMap().getRecoveryMemberId()).isEqualTo(D + 1);
+
+        RequestError error = script.changeMembership(B, MembershipChange.newBuilder().setDeclareRollback(true));
+
+        assertThat(error).isNotNull().extracting(RequestError::getCode).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(error.getMessage()).contains("during its recovery");
+        deliverCopies.run();
+        moves.auditCluster();
     }
 
     private static void commitWrite(ScriptedCluster script, int site) {

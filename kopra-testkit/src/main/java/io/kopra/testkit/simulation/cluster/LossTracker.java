@@ -26,6 +26,8 @@ final class LossTracker {
     /** The shards for which a recovery has been requested, and is in no map yet. */
     private final Set<Integer> requestedRecoveries = new HashSet<>();
 
+    private boolean hasRecoveryCommand;
+
     LossTracker(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
@@ -59,7 +61,10 @@ final class LossTracker {
         } else if (change.hasDeclareLost()) {
             Set<Integer> lostIds = Set.copyOf(change.getDeclareLost().getMemberIdsList());
             declaredLostIds.addAll(lostIds);
-            for (int shard : ShardRecords.listShardsLosingMajority(data.getShardMap(), lostIds)) {
+            Set<Integer> shards = new TreeSet<>(ShardRecords.listShardsLosingMajority(data.getShardMap(), lostIds));
+            shards.addAll(ShardMaps.selectRejoiningMembers(data.getShardMap(), change.getDeclareLost()).keySet());
+            hasRecoveryCommand = true;
+            for (int shard : shards) {
                 Shard record = data.getShardMap().getShards(shard);
                 cluster.getObserver().onResetRequested(shard);
                 requestedRecoveries.add(shard);
@@ -192,7 +197,7 @@ final class LossTracker {
     }
 
     private boolean isRecovering(Shard record) {
-        return record.getIsRecovering() && !declaredLostIds.isEmpty();
+        return record.getIsRecovering() && hasRecoveryCommand;
     }
 
     private boolean holdsAllVotes(int memberId) {

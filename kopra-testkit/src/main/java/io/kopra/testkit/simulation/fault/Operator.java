@@ -102,12 +102,16 @@ final class Operator {
                 .filter(member -> !survivors.contains(member) && member.getState() != MemberState.INVITED)
                 .toList();
         List<Integer> lostIds = lostMembers.stream().map(Member::getMemberId).toList();
-        MembershipChange change = MembershipChange.newBuilder()
-                .setDeclareLost(LostMembers.newBuilder().addAllMemberIds(lostIds))
-                .build();
+        LostMembers.Builder lost = LostMembers.newBuilder().addAllMemberIds(lostIds);
+        survivors.forEach(member -> getStatus(member)
+                .getLostRowsGroupIdsList()
+                .forEach(groupId -> lost.putLostRowsMemberIds(groupId, member.getMemberId())));
+        MembershipChange change =
+                MembershipChange.newBuilder().setDeclareLost(lost).build();
         if (survivors.isEmpty()
                 || (ShardRecords.listShardsLosingMajority(shardMap, Set.copyOf(lostIds))
                                 .isEmpty()
+                        && ShardMaps.selectRejoiningMembers(shardMap, lost.build()).isEmpty()
                         && !ShardMaps.requiresForcedReconfiguration(shardMap, change))) {
             return;
         }
@@ -119,8 +123,8 @@ final class Operator {
                         .findFirst())
                 .orElse(survivors.getFirst());
         cluster.getObserver()
-                .onNotice("The operator asks %s to recover from the loss of members %s"
-                        .formatted(executor.getNodeName(), lostIds));
+                .onNotice("The operator asks %s to recover from the loss of members %s and the rows of %s"
+                        .formatted(executor.getNodeName(), lostIds, lost.getLostRowsMemberIdsMap().keySet()));
         lostMembers.forEach(member -> cluster.getMachine(member).getData().allowEviction());
         for (Member member : survivors) {
             if ((member.equals(executor) && getStatus(member).getShardMapVersion() >= shardMap.getVersion())

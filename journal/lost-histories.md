@@ -124,8 +124,25 @@ The checker now permits the loss again when a source adopts the eviction, down t
 With `-Dkopra.lossProbability=1`, none of the 1,500 seeds from 710,001 failed before shards moved through learners. Three of the 3,000 from 720,001 failed after that,
 with "Change reset tokens at select-map, ..." applied directly to 830ac85a. The last has not been traced.
 
-| Seed | Violation |
+| Seed | Violation | Cause |
+|---|---|---|
+| 720349 | `membership convergence` | A group's current rows were lost; see below |
+| 720768 | `retention` | The checker. A rolled-back map has a higher version and an older record of the shard, which ended the exemption of a site that was still backfilling. The shard itself had lost one disk. The seed passes with only that change to `ShardEpochs` |
+| 722884 | `change list`: member 3 is not told of position 13 of g2 | |
+
+### Lost rows with an intact majority
+
+In seed 720349 both full replicas of a group were rolled back, and a witness that had just joined was not. One full replica was rebuilt. The other passed its resync against the old witness.
+Only the new witness knew the stable position, so two things went wrong:
+
+- The remaining replica dropped its rows for the witness's skip. `Learner` refused that only while no other full site was live, but a voter that backfills is live. Two replicas with old rows could also each rely on the other.
+  A replica now skips only for a sender that has rows, and asks the full sites otherwise. The latest rows then never have such a sender.
+- The backfill never ended, and `node recover` refused a shard with a majority. Nodes now name a group that no voter has supplied for ten leases. The command makes that voter join again in a recovery, which decides as it always has.
+
+| Option | Verdict |
 |---|---|
-| 720349 | `membership convergence`: a backfill never ends, because only a witness still knows the group |
-| 720768 | `retention`: one voter holds rows of g19 at stable position 3. By reading, a rolled-back map ended the check's exemption too early; corrected, and not rerun |
-| 722884 | `change list`: member 3 is not told of position 13 of g2 |
+| Empty the group, or go on from older rows, without an operator | The disks with the latest rows may only be unmounted |
+| A new decision among the running voters | The recovery already has the listings, the single decider and the new generation |
+| An exact report | Needs the same full listing. A false report costs only a reset token (`recoveryAfterAFalseReportLosesNoCommit`) |
+
+`LostRowsScenarioTest` scripts it. The seed itself was traced, and not rerun: the fix changes later draws.

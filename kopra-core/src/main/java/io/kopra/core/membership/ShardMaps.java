@@ -1,11 +1,7 @@
 package io.kopra.core.membership;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Objects;
-import java.util.Collections;
-import io.kopra.api.proto.LostMembers;
 import io.kopra.api.Shards;
+import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.MembershipChange;
@@ -16,10 +12,14 @@ import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SupportedVersions;
 import io.kopra.core.model.TargetShards;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Creates the first shard map of a cluster, and tells operators how far a change to it has got. */

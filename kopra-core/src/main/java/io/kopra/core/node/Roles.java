@@ -40,7 +40,6 @@ import io.kopra.core.fork.OverwrittenEntries;
 import io.kopra.core.fork.RejectedRows;
 import io.kopra.core.fork.ReplicaSaver;
 import io.kopra.core.fork.SavedCopies;
-import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Acceptor;
 import io.kopra.core.paxos.BatchFollower;
 import io.kopra.core.paxos.Elections;

@@ -1,6 +1,5 @@
 package io.kopra.core.paxos;
 
-import io.kopra.core.model.SiteSets;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
@@ -8,6 +7,7 @@ import io.kopra.core.cluster.ReplyQueue;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.model.Placements;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.Fetch;
 import io.kopra.core.proto.GroupRecord;

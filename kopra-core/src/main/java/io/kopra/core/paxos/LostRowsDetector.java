@@ -44,7 +44,8 @@ public final class LostRowsDetector {
     /** Called when the replica has found a source of rows. */
     public void clearFailures(Replica replica) {
         failuresByShard.computeIfPresent(
-                replica.getShard(), (_, failures) -> failures.rows().groupId().equals(replica.getGroupId()) ? null : failures);
+                replica.getShard(),
+                (_, failures) -> failures.rows().groupId().equals(replica.getGroupId()) ? null : failures);
     }
 
     public List<String> listGroupIds() {
@@ -58,8 +59,9 @@ public final class LostRowsDetector {
 
     private boolean isExpired(Failures failures) {
         return runtime.getNowNanos() - failures.lastNanos()
-                > EXPIRY_LEASES * runtime.intervals().leaseNanos()
-                || failures.rows().shardGeneration() != getGeneration(failures.rows().groupId());
+                        > EXPIRY_LEASES * runtime.intervals().leaseNanos()
+                || failures.rows().shardGeneration()
+                        != getGeneration(failures.rows().groupId());
     }
 
     private long getGeneration(String groupId) {

@@ -1,14 +1,14 @@
 package io.kopra.core.transfer;
 
-import io.kopra.core.cluster.VoterSet;
-import io.kopra.core.model.SiteSets;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.core.cluster.Topology;
+import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.model.HistoryPoints;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Learner;
 import io.kopra.core.paxos.Retention;
 import io.kopra.core.proto.CopyChunk;

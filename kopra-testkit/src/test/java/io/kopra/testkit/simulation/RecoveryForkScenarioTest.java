@@ -1,8 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.core.model.SiteSets;
-import io.kopra.api.proto.ErrorCode;
-import io.kopra.api.proto.RequestError;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -12,12 +9,15 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.Shards;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Replacement;
+import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.SiteSets;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
@@ -147,20 +147,24 @@ class RecoveryForkScenarioTest {
     void onlyTheExecutorOfARecoveryChangesTheMap() {
         ScriptedCluster script = ScriptedCluster.startWithGroup();
         MoveScript moves = new MoveScript(script);
-        Runnable deliverCopies = script.dropCopyMessages(sent -> sent.sender().getSite() == C && sent.request().hasListHeaders());
-        List.of(A, B).forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        Runnable deliverCopies = script.dropCopyMessages(
+                sent -> sent.sender().getSite() == C && sent.request().hasListHeaders());
+        List.of(A, B)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
         Runnable restart = script.getMachine(C).getData().wipeDisks();
         script.runFor(5 * LEASE_NANOS);
         LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(1, 2, 3));
         assertThat(script.changeMembership(D, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
                 .isNull();
-        script.runUntil(() -> moves.getShard().getMemberIds(A) > 8 && moves.getShard().getMemberIds(B) > 8);
+        script.runUntil(
+                () -> moves.getShard().getMemberIds(A) > 8 && moves.getShard().getMemberIds(B) > 8);
         restart.run();
         script.runUntil(() -> ShardRecords.getSystemShard(moves.getLatestMap()).getJoiningSites() == SiteSets.of(C));
         script.runFor(2 * LEASE_NANOS);
         assertThat(moves.getLatestMap().getRecoveryMemberId()).isEqualTo(D + 1);
 
-        RequestError error = script.changeMembership(B, MembershipChange.newBuilder().setDeclareRollback(true));
+        RequestError error =
+                script.changeMembership(B, MembershipChange.newBuilder().setDeclareRollback(true));
 
         assertThat(error).isNotNull().extracting(RequestError::getCode).isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(error.getMessage()).contains("during its recovery");

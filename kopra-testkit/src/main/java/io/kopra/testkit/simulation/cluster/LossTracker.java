@@ -62,7 +62,8 @@ final class LossTracker {
             Set<Integer> lostIds = Set.copyOf(change.getDeclareLost().getMemberIdsList());
             declaredLostIds.addAll(lostIds);
             Set<Integer> shards = new TreeSet<>(ShardRecords.listShardsLosingMajority(data.getShardMap(), lostIds));
-            shards.addAll(ShardMaps.selectRejoiningMembers(data.getShardMap(), change.getDeclareLost()).keySet());
+            shards.addAll(ShardMaps.selectRejoiningMembers(data.getShardMap(), change.getDeclareLost())
+                    .keySet());
             hasRecoveryCommand = true;
             for (int shard : shards) {
                 Shard record = data.getShardMap().getShards(shard);

@@ -111,7 +111,8 @@ final class Operator {
         if (survivors.isEmpty()
                 || (ShardRecords.listShardsLosingMajority(shardMap, Set.copyOf(lostIds))
                                 .isEmpty()
-                        && ShardMaps.selectRejoiningMembers(shardMap, lost.build()).isEmpty()
+                        && ShardMaps.selectRejoiningMembers(shardMap, lost.build())
+                                .isEmpty()
                         && !ShardMaps.requiresForcedReconfiguration(shardMap, change))) {
             return;
         }
@@ -124,7 +125,10 @@ final class Operator {
                 .orElse(survivors.getFirst());
         cluster.getObserver()
                 .onNotice("The operator asks %s to recover from the loss of members %s and the rows of %s"
-                        .formatted(executor.getNodeName(), lostIds, lost.getLostRowsMemberIdsMap().keySet()));
+                        .formatted(
+                                executor.getNodeName(),
+                                lostIds,
+                                lost.getLostRowsMemberIdsMap().keySet()));
         lostMembers.forEach(member -> cluster.getMachine(member).getData().allowEviction());
         for (Member member : survivors) {
             if ((member.equals(executor) && getStatus(member).getShardMapVersion() >= shardMap.getVersion())

@@ -11,10 +11,12 @@
     <module>kopra-junit</module>
     <module>kopra-api</module>
     <module>kopra-client</module>
+    <module>kopra-client-shaded</module>
     <module>kopra-backup</module>
     <module>kopra-core</module>
     <module>kopra-storage</module>
     <module>kopra-server</module>
+    <module>kopra-embedded</module>
     <module>kopra-mail</module>
     <module>kopra-mail-store</module>
     <module>kopra-mail-server</module>
@@ -26,6 +28,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <maven.shade.skip>false</maven.shade.skip>
     <netty.version>4.2.21.Final</netty.version>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
@@ -123,6 +126,7 @@
         <maven.test.skip>true</maven.test.skip>
         <maven.source.skip>true</maven.source.skip>
         <maven.javadoc.skip>true</maven.javadoc.skip>
+        <maven.shade.skip>true</maven.shade.skip>
       </properties>
       <build><directory>${project.basedir}/target/quick</directory></build>
     </profile>

@@ -18,7 +18,19 @@
 
   <build>
     <plugins>
-      <plugin><groupId>io.github.ascopes</groupId><artifactId>protobuf-maven-plugin</artifactId></plugin>
+      <plugin>
+        <groupId>io.github.ascopes</groupId>
+        <artifactId>protobuf-maven-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>test-messages</id>
+            <goals><goal>generate-test</goal></goals>
+            <configuration>
+              <sourceDirectories><sourceDirectory>${project.basedir}/src/test/proto</sourceDirectory></sourceDirectories>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin><artifactId>maven-source-plugin</artifactId></plugin>
       <plugin><artifactId>maven-javadoc-plugin</artifactId></plugin>
     </plugins>

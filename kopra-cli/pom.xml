@@ -21,9 +21,15 @@
       <groupId>io.kopra</groupId><artifactId>kopra-mail-server</artifactId><version>${project.version}</version><type>pom</type><scope>provided</scope>
       <exclusions><exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion></exclusions>
     </dependency>
+    <!-- Only orders the build: distribution.xml copies this module's jar to maven/. -->
+    <dependency>
+      <groupId>io.kopra</groupId><artifactId>kopra-client-shaded</artifactId><version>${project.version}</version><type>pom</type><scope>provided</scope>
+      <exclusions><exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion></exclusions>
+    </dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
     <dependency><groupId>com.google.code.gson</groupId><artifactId>gson</artifactId></dependency>
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><version>1.5.1</version><scope>test</scope></dependency>
+    <dependency><groupId>io.kopra</groupId><artifactId>kopra-embedded</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>io.kopra</groupId><artifactId>kopra-junit</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 

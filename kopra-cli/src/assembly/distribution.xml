@@ -6,7 +6,7 @@
       <source>../kopra-server/src/main/resources/io/kopra/server/launch/jvm.properties</source>
       <outputDirectory>bin</outputDirectory>
     </file>
-    <!-- maven/ is a repository with the client library, its sources and its Javadoc. -->
+    <!-- maven/ is a repository with the client library, its sources and its Javadoc, and the embedded cluster. -->
     <file>
       <source>../pom.xml</source>
       <outputDirectory>maven/io/kopra/kopra/${project.version}</outputDirectory>
@@ -21,6 +21,36 @@
       <source>../kopra-client/pom.xml</source>
       <outputDirectory>maven/io/kopra/kopra-client/${project.version}</outputDirectory>
       <destName>kopra-client-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../kopra-client-shaded/pom.xml</source>
+      <outputDirectory>maven/io/kopra/kopra-client-shaded/${project.version}</outputDirectory>
+      <destName>kopra-client-shaded-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../kopra-backup/pom.xml</source>
+      <outputDirectory>maven/io/kopra/kopra-backup/${project.version}</outputDirectory>
+      <destName>kopra-backup-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../kopra-core/pom.xml</source>
+      <outputDirectory>maven/io/kopra/kopra-core/${project.version}</outputDirectory>
+      <destName>kopra-core-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../kopra-storage/pom.xml</source>
+      <outputDirectory>maven/io/kopra/kopra-storage/${project.version}</outputDirectory>
+      <destName>kopra-storage-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../kopra-server/pom.xml</source>
+      <outputDirectory>maven/io/kopra/kopra-server/${project.version}</outputDirectory>
+      <destName>kopra-server-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../kopra-embedded/pom.xml</source>
+      <outputDirectory>maven/io/kopra/kopra-embedded/${project.version}</outputDirectory>
+      <destName>kopra-embedded-${project.version}.pom</destName>
     </file>
   </files>
   <fileSets>
@@ -58,6 +88,36 @@
       <directory>${project.basedir}/../kopra-client/target</directory>
       <outputDirectory>maven/io/kopra/kopra-client/${project.version}</outputDirectory>
       <includes><include>kopra-client-${project.version}*.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../kopra-client-shaded/target</directory>
+      <outputDirectory>maven/io/kopra/kopra-client-shaded/${project.version}</outputDirectory>
+      <includes><include>kopra-client-shaded-${project.version}.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../kopra-backup/target</directory>
+      <outputDirectory>maven/io/kopra/kopra-backup/${project.version}</outputDirectory>
+      <includes><include>kopra-backup-${project.version}.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../kopra-core/target</directory>
+      <outputDirectory>maven/io/kopra/kopra-core/${project.version}</outputDirectory>
+      <includes><include>kopra-core-${project.version}.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../kopra-storage/target</directory>
+      <outputDirectory>maven/io/kopra/kopra-storage/${project.version}</outputDirectory>
+      <includes><include>kopra-storage-${project.version}.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../kopra-server/target</directory>
+      <outputDirectory>maven/io/kopra/kopra-server/${project.version}</outputDirectory>
+      <includes><include>kopra-server-${project.version}.jar</include></includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../kopra-embedded/target</directory>
+      <outputDirectory>maven/io/kopra/kopra-embedded/${project.version}</outputDirectory>
+      <includes><include>kopra-embedded-${project.version}.jar</include></includes>
     </fileSet>
     <!-- Only the mail server's class loader reads lib/mail-server/. -->
     <fileSet>

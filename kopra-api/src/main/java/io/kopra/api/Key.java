@@ -5,6 +5,8 @@ import com.google.protobuf.TextFormat;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.proto.KeyRange;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * The key of a row: any bytes, usually an encoded tuple. Tuples sort element by element; bytes sort before strings,
@@ -43,6 +45,15 @@ public record Key(ByteString bytes) implements Comparable<Key> {
         return TupleCodec.decodeElements(bytes);
     }
 
+    /** Like {@link #decodeElements}, but returns nothing if the key is not an encoded tuple. */
+    public Optional<List<Object>> findElements() {
+        try {
+            return Optional.of(decodeElements());
+        } catch (IllegalArgumentException notTuple) {
+            return Optional.empty();
+        }
+    }
+
     public long getLong(int index) {
         return getElement(index, Long.class);
     }
@@ -79,8 +90,21 @@ public record Key(ByteString bytes) implements Comparable<Key> {
         return KeyRanges.compareKeys(bytes, other.bytes);
     }
 
+    /** Returns a tuple as {@code ("order", 17, b"\001")}, and any other key as escaped bytes. */
     @Override
     public String toString() {
-        return TextFormat.escapeBytes(bytes);
+        return findElements()
+                .filter(elements -> !elements.isEmpty())
+                .map(elements -> elements.stream().map(Key::formatElement).collect(Collectors.joining(", ", "(", ")")))
+                .orElseGet(() -> TextFormat.escapeBytes(bytes));
+    }
+
+    private static String formatElement(Object element) {
+        if (element instanceof ByteString elementBytes) {
+            return "b\"" + TextFormat.escapeBytes(elementBytes) + '"';
+        }
+        return element instanceof String text
+                ? '"' + TextFormat.escapeBytes(ByteString.copyFromUtf8(text)) + '"'
+                : element.toString();
     }
 }

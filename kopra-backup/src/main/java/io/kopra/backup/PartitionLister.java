@@ -23,15 +23,15 @@ import java.util.stream.IntStream;
  * Lists the groups of a partition. A voter lacks what was committed while it was down, so the lists of a majority are
  * merged. Each of those voters has the map of {@code control}, so any later commit reaches a voter that has it.
  */
-record PartitionLister(ClusterControl control) {
+public record PartitionLister(ClusterControl control) {
     /** Lists one shard with {@code template}, to estimate the number of groups. */
-    int chooseShardsPerPartition(ListGroupsRequest template) {
+    public int chooseShardsPerPartition(ListGroupsRequest template) {
         int groupCount = listGroups(new Partition(0, 0, 1), template).size();
         return Partition.chooseShardsPerPartition(control.getShardMap(), groupCount);
     }
 
     /** Returns each group that {@code template} selects, with the highest positions that a voter has listed, by id. */
-    List<ListedGroup> listGroups(Partition partition, ListGroupsRequest template) {
+    public List<ListedGroup> listGroups(Partition partition, ListGroupsRequest template) {
         long deadlineNanos = System.nanoTime() + control.getTimeout().toNanos();
         for (ShardMap shardMap = control.getShardMap(); ; shardMap = control.fetchCurrentMap()) {
             try {

@@ -20,6 +20,7 @@ import io.kopra.cli.command.ForkCommand;
 import io.kopra.cli.command.GetCommand;
 import io.kopra.cli.command.GroupCommand;
 import io.kopra.cli.command.InitCommand;
+import io.kopra.cli.command.JobCommand;
 import io.kopra.cli.command.MailServerCommand;
 import io.kopra.cli.command.NodeCommand;
 import io.kopra.cli.command.ProcedureCommand;
@@ -63,6 +64,7 @@ public final class Main {
             ProcedureCommand.class,
             GroupCommand.class,
             DeadLetterCommand.class,
+            JobCommand.class,
             ForkCommand.class,
             StatusCommand.class,
             ConsoleCommand.class,

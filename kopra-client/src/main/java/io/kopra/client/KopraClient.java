@@ -185,7 +185,7 @@ public final class KopraClient implements AutoCloseable {
         return new TransactionRunner(asyncClient.getDispatcher(), groupId);
     }
 
-    private <T> T awaitResult(Supplier<CompletableFuture<T>> call) {
+    <T> T awaitResult(Supplier<CompletableFuture<T>> call) {
         asyncClient.getDispatcher().checkBlockingAllowed();
         try {
             return call.get().join();

@@ -231,7 +231,8 @@ class ImapTest extends ServerFixture {
                 .hasSize(4096);
         client.requireOk("DELETE Work");
         client.requireOk("CREATE Work");
-        assertThat(readAliceRows()).hasSize(emptyRowCount);
+        // The first message has added the schema row of its table.
+        assertThat(readAliceRows()).hasSize(emptyRowCount + 1);
         assertThat(readAliceGroup(Tables::getAccount).getSizeBytes()).isZero();
     }
 
@@ -269,7 +270,8 @@ class ImapTest extends ServerFixture {
         assertThat(client.appendMessage("INBOX", createLargeMessage("third", 6 << 20)))
                 .startsWith("t NO [OVERQUOTA]");
         client.requireOk("EXPUNGE");
-        assertThat(readAliceRows()).hasSize(emptyRowCount);
+        // The first message has added the schema row of its table.
+        assertThat(readAliceRows()).hasSize(emptyRowCount + 1);
     }
 
     @Test

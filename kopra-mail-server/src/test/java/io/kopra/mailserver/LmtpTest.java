@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.kopra.api.ReadTransaction;
 import io.kopra.api.proto.Row;
+import io.kopra.api.table.Selection;
 import io.kopra.client.CommitOutcome;
 import io.kopra.mailstore.AccountProcedure;
 import io.kopra.mailstore.Tables;
@@ -59,7 +60,8 @@ class LmtpTest extends ServerFixture {
         });
 
         assertThat(storedCounts).containsExactly(1, 0, 0, 1);
-        assertThat(readAliceGroup(Tables.DELIVERIES::readRows).keySet()).hasSize(1);
+        assertThat(this.<List<?>>readAliceGroup(group -> Tables.DELIVERIES.readRows(group, Selection.ALL)))
+                .hasSize(1);
     }
 
     @Test

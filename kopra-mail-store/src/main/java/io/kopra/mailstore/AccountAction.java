@@ -9,6 +9,7 @@ import io.kopra.api.Limits;
 import io.kopra.api.Transaction;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
+import io.kopra.api.table.Selection;
 import io.kopra.mailstore.proto.AccountCall;
 import io.kopra.mailstore.proto.AccountResult;
 import io.kopra.mailstore.proto.AppendMessage;
@@ -91,7 +92,7 @@ final class AccountAction {
             return;
         }
         // Shorter names go first, because a folder that moves up can take the old name of its parent.
-        List<Folder> children = Tables.FOLDERS.readRows(transaction).values().stream()
+        List<Folder> children = Tables.FOLDERS.readRows(transaction, Selection.ALL).stream()
                 .filter(child -> child.getPath().getNamespace().equals(oldPath.getNamespace())
                         && child.getPath().getName().startsWith(oldPath.getName() + rename.getChildDelimiter()))
                 .sorted(Comparator.comparingInt(
@@ -185,7 +186,7 @@ final class AccountAction {
         int batchBytes = 0;
         for (ByteString value : transaction.getValues(keys)) {
             StoredMessage message =
-                    Tables.MESSAGES.parseValue(Objects.requireNonNull(value, "An indexed message is absent"));
+                    Tables.MESSAGES.parseRow(Objects.requireNonNull(value, "An indexed message is absent"));
             if (result.getChangesCount() == MAX_BATCH_MESSAGES || batchBytes > MAX_BATCH_BYTES) {
                 result.setNextUid(message.getUid());
                 return;

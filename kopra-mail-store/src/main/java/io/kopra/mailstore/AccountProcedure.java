@@ -1,6 +1,8 @@
 package io.kopra.mailstore;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import io.kopra.api.Procedure;
 import io.kopra.api.Transaction;
 import io.kopra.mailstore.proto.AccountCall;
@@ -17,12 +19,21 @@ public final class AccountProcedure implements Procedure {
 
     @Override
     public ByteString execute(Transaction transaction, ByteString argument) {
-        return new AccountAction(transaction, Table.parseMessage(AccountCall.parser(), argument))
+        return new AccountAction(transaction, parseMessage(AccountCall.parser(), argument))
                 .runAction()
                 .toByteString();
     }
 
     public static AccountResult parseResult(ByteString result) {
-        return Table.parseMessage(AccountResult.parser(), result);
+        return parseMessage(AccountResult.parser(), result);
+    }
+
+    private static <M> M parseMessage(Parser<M> parser, ByteString bytes) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException exception) {
+            throw new IllegalArgumentException(
+                    "The " + bytes.size() + " bytes are not the expected protobuf message", exception);
+        }
     }
 }

@@ -3,6 +3,7 @@ package io.kopra.mailstore;
 import com.google.common.base.Preconditions;
 import io.kopra.api.Limits;
 import io.kopra.api.Transaction;
+import io.kopra.api.table.Selection;
 import io.kopra.mailstore.proto.Account;
 import io.kopra.mailstore.proto.Folder;
 import io.kopra.mailstore.proto.FolderName;
@@ -56,9 +57,9 @@ final class AccountUpdate {
             uidValidity += Math.floorMod(transaction.getResetToken(), MAX_RANDOM_STEP);
         }
         account.setBaseUidValidity(allocateUidValidity(uidValidity));
-        for (Folder folder : Tables.FOLDERS.readRows(transaction).values()) {
+        for (Folder folder : Tables.FOLDERS.readRows(transaction, Selection.ALL)) {
             Tables.FOLDERS.putRow(
-                    transaction, folder.toBuilder().setUidValidity(uidValidity).build(), folder.getId());
+                    transaction, folder.toBuilder().setUidValidity(uidValidity).build());
         }
     }
 
@@ -90,7 +91,7 @@ final class AccountUpdate {
                 .setPath(path)
                 .setUidValidity(uidValidity)
                 .build();
-        Tables.FOLDERS.putRow(transaction, folder, folderId);
+        Tables.FOLDERS.putRow(transaction, folder);
         return foldersById.computeIfAbsent(folderId, this::loadFolder);
     }
 
@@ -107,8 +108,8 @@ final class AccountUpdate {
         releaseName(folder);
         account.setFolderCount(account.getFolderCount() - 1);
         Tables.FOLDERS.deleteRow(transaction, folder.getId());
-        transaction.deleteRange(Tables.UID_BLOCKS.createPrefixRange(folder.getId()));
-        transaction.deleteRange(Tables.ANNOTATIONS.createPrefixRange(folder.getId()));
+        Tables.UID_BLOCKS.deleteRows(transaction, Selection.matchPrefix(folder.getId()));
+        Tables.ANNOTATIONS.deleteRows(transaction, Selection.matchPrefix(folder.getId()));
     }
 
     /** Refuses a transaction that has increased the account's size to more than {@code quotaBytes}, unless that is 0. */
@@ -163,6 +164,6 @@ final class AccountUpdate {
     }
 
     private void putName(FolderPath path, FolderName.Builder name) {
-        Tables.FOLDER_NAMES.putRow(transaction, name.build(), path.getNamespace(), path.getName());
+        Tables.FOLDER_NAMES.putRow(transaction, name.setPath(path).build());
     }
 }

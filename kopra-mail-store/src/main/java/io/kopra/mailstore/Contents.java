@@ -17,14 +17,21 @@ final class Contents {
         while (Tables.CONTENT_USES.getRow(transaction, contentId) != null) {
             contentId++;
         }
-        ContentUse use = ContentUse.newBuilder().setReferenceCount(1).build();
-        Tables.CONTENT_USES.putRow(transaction, use, contentId);
-        Tables.CONTENT_HEADS.putRow(transaction, append.getHead(), contentId);
+        ContentUse use = ContentUse.newBuilder()
+                .setContentId(contentId)
+                .setReferenceCount(1)
+                .build();
+        Tables.CONTENT_USES.putRow(transaction, use);
+        Tables.CONTENT_HEADS.putRow(
+                transaction,
+                append.getHead().toBuilder().setContentId(contentId).build());
         if (append.hasStreamedTail()) {
             StreamedValue.decodeReference(append.getStreamedTail())
                     .attachValue(transaction, Tables.createStreamedTailKey(contentId));
         } else {
-            Tables.CONTENT_TAILS.putRow(transaction, append.getInlineTail(), contentId);
+            Tables.CONTENT_TAILS.putRow(
+                    transaction,
+                    append.getInlineTail().toBuilder().setContentId(contentId).build());
         }
         return contentId;
     }
@@ -38,8 +45,7 @@ final class Contents {
         if (referenceCount > 0) {
             Tables.CONTENT_USES.putRow(
                     transaction,
-                    use.toBuilder().setReferenceCount(referenceCount).build(),
-                    contentId);
+                    use.toBuilder().setReferenceCount(referenceCount).build());
             return;
         }
         Tables.CONTENT_USES.deleteRow(transaction, contentId);

@@ -1,10 +1,11 @@
 package io.kopra.mailstore;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Empty;
 import io.kopra.api.Key;
 import io.kopra.api.Transaction;
+import io.kopra.api.table.Selection;
 import io.kopra.mailstore.proto.Account;
+import io.kopra.mailstore.proto.Delivery;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -29,10 +30,12 @@ final class Deliveries {
         if (transaction.getValues(keys).stream().anyMatch(Objects::nonNull)) {
             return false;
         }
-        Tables.DELIVERIES.putRow(transaction, Empty.getDefaultInstance(), today, digest);
+        Tables.DELIVERIES.putRow(
+                transaction,
+                Delivery.newBuilder().setDay(today).setDigest(digest).build());
         if (account.getLastDeliveryDay() != today) {
             account.setLastDeliveryDay(today);
-            transaction.deleteRange(Tables.DELIVERIES.createKey().getRangeUntil(Tables.DELIVERIES.createKey(firstDay)));
+            Tables.DELIVERIES.deleteRows(transaction, Selection.ALL.withMax(firstDay - 1));
         }
         return true;
     }

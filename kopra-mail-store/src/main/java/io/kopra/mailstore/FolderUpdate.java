@@ -3,7 +3,6 @@ package io.kopra.mailstore;
 import io.kopra.api.Limits;
 import io.kopra.api.Transaction;
 import io.kopra.mailstore.proto.Account;
-import io.kopra.mailstore.proto.FlagState;
 import io.kopra.mailstore.proto.Folder;
 import io.kopra.mailstore.proto.FolderPath;
 import io.kopra.mailstore.proto.StoreFlags;
@@ -17,7 +16,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * One transaction's changes to the messages of a folder, which all get one MODSEQ. It maintains the indexes, and the
+ * One transaction's changes to the messages of a folder, which all get one MODSEQ. It maintains the UID blocks, and the
  * counts of the folder and the account.
  */
 final class FolderUpdate {
@@ -52,6 +51,7 @@ final class FolderUpdate {
         folder.setLastUid(folder.getLastUid() + 1);
         Limits.checkLimit("The UID", folder.getLastUid(), UidBlocks.MAX_UID - 1);
         StoredMessage message = template.toBuilder()
+                .setFolderId(folder.getId())
                 .setUid(folder.getLastUid())
                 .setModSeq(modSeq)
                 .setSaveDateMillis(wallMillis)
@@ -78,7 +78,7 @@ final class FolderUpdate {
                 .clearFlags()
                 .addAllFlags(newFlags)
                 .build();
-        removeIndexEntries(message);
+        countMessage(message, -1);
         putMessage(updated);
         return updated;
     }
@@ -86,7 +86,7 @@ final class FolderUpdate {
     /** Leaves the message's content. */
     void removeMessage(StoredMessage message) {
         Tables.MESSAGES.deleteRow(transaction, folder.getId(), message.getUid());
-        removeIndexEntries(message);
+        countMessage(message, -1);
     }
 
     void flushRows() {
@@ -94,28 +94,17 @@ final class FolderUpdate {
             if (block.getPresent().isEmpty()) {
                 Tables.UID_BLOCKS.deleteRow(transaction, folder.getId(), firstUid);
             } else {
-                Tables.UID_BLOCKS.putRow(transaction, block.build(), folder.getId(), firstUid);
+                Tables.UID_BLOCKS.putRow(transaction, block.build());
             }
         });
         if (!getFolder().equals(storedFolder)) {
-            Tables.FOLDERS.putRow(transaction, getFolder(), folder.getId());
+            Tables.FOLDERS.putRow(transaction, getFolder());
         }
     }
 
     private void putMessage(StoredMessage message) {
-        Tables.MESSAGES.putRow(transaction, message, folder.getId(), message.getUid());
-        FlagState state = FlagState.newBuilder()
-                .setUid(message.getUid())
-                .setModSeq(modSeq)
-                .addAllFlags(message.getFlagsList())
-                .build();
-        Tables.MESSAGES_BY_MOD_SEQ.putRow(transaction, state, folder.getId(), modSeq, message.getUid());
+        Tables.MESSAGES.putRow(transaction, message);
         countMessage(message, 1);
-    }
-
-    private void removeIndexEntries(StoredMessage message) {
-        Tables.MESSAGES_BY_MOD_SEQ.deleteRow(transaction, folder.getId(), message.getModSeq(), message.getUid());
-        countMessage(message, -1);
     }
 
     /** {@code delta} is 1 or -1. */
@@ -134,7 +123,9 @@ final class FolderUpdate {
 
     private UidBlock.Builder loadBlock(long firstUid) {
         UidBlock block = Tables.UID_BLOCKS.getRow(transaction, folder.getId(), firstUid);
-        return block == null ? UidBlock.newBuilder().setFirstUid(firstUid) : block.toBuilder();
+        return block == null
+                ? UidBlock.newBuilder().setFolderId(folder.getId()).setFirstUid(firstUid)
+                : block.toBuilder();
     }
 
     private List<String> registerFlags(Collection<String> flags) {

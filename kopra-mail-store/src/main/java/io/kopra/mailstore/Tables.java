@@ -1,61 +1,71 @@
 package io.kopra.mailstore;
 
-import com.google.protobuf.Empty;
-import com.google.protobuf.StringValue;
+import com.google.protobuf.Message;
 import io.kopra.api.Key;
 import io.kopra.api.ReadTransaction;
+import io.kopra.api.table.IndexDeclaration;
+import io.kopra.api.table.LocalIndex;
+import io.kopra.api.table.Table;
 import io.kopra.mailstore.proto.Account;
+import io.kopra.mailstore.proto.Annotation;
 import io.kopra.mailstore.proto.ContentHead;
 import io.kopra.mailstore.proto.ContentTail;
 import io.kopra.mailstore.proto.ContentUse;
-import io.kopra.mailstore.proto.FlagState;
+import io.kopra.mailstore.proto.Delivery;
 import io.kopra.mailstore.proto.Folder;
 import io.kopra.mailstore.proto.FolderName;
 import io.kopra.mailstore.proto.FolderPath;
+import io.kopra.mailstore.proto.Grant;
 import io.kopra.mailstore.proto.StoredMessage;
+import io.kopra.mailstore.proto.SubscribedName;
 import io.kopra.mailstore.proto.UidBlock;
 import java.util.Objects;
 
-/** Every row of an account. Each comment lists the key's elements after the table's name. */
+/** Every row of an account. */
 public final class Tables {
-    /** No elements. */
-    public static final Table<Account> ACCOUNT = new Table<>("account", Account.parser());
+    public static final Table<Account> ACCOUNT = declareTable("account", Account.getDefaultInstance());
 
-    /** Folder id. */
-    public static final Table<Folder> FOLDERS = new Table<>("folder", Folder.parser());
+    public static final Table<Folder> FOLDERS = declareTable("folder", Folder.getDefaultInstance(), "id");
 
-    /** Namespace, name. An index of {@link #FOLDERS}. */
-    public static final Table<FolderName> FOLDER_NAMES = new Table<>("folder_name", FolderName.parser());
+    /** The folders by name. A row outlives its folder, to keep the name's last UIDVALIDITY. */
+    public static final Table<FolderName> FOLDER_NAMES =
+            declareTable("folder_name", FolderName.getDefaultInstance(), "path.namespace", "path.name");
 
-    /** Folder id, UID. */
-    public static final Table<StoredMessage> MESSAGES = new Table<>("message", StoredMessage.parser());
+    public static final Table<StoredMessage> MESSAGES = Table.createBuilder(
+                    "message", StoredMessage.getDefaultInstance())
+            .setPrimaryKey("folder_id", "uid")
+            .addIndex(IndexDeclaration.declareLocal("mod_seq", "folder_id", "mod_seq")
+                    .withStoredFields("uid", "mod_seq", "flags"))
+            .build();
 
-    /** Folder id, MODSEQ, UID. A covering index of {@link #MESSAGES}. */
-    public static final Table<FlagState> MESSAGES_BY_MOD_SEQ = new Table<>("mod_seq", FlagState.parser());
+    /** Every account has had this index since its first message, so it is always ready. */
+    public static final LocalIndex<StoredMessage> MESSAGES_BY_MOD_SEQ = MESSAGES.getLocalIndex("mod_seq");
 
-    /** Folder id, first UID. A bitmap index of {@link #MESSAGES}, without empty blocks. */
-    public static final Table<UidBlock> UID_BLOCKS = new Table<>("uid_block", UidBlock.parser());
+    /** A bitmap index of {@link #MESSAGES}, without empty blocks. */
+    public static final Table<UidBlock> UID_BLOCKS =
+            declareTable("uid_block", UidBlock.getDefaultInstance(), "folder_id", "first_uid");
 
-    /** Content id. */
-    public static final Table<ContentUse> CONTENT_USES = new Table<>("use", ContentUse.parser());
+    public static final Table<ContentUse> CONTENT_USES =
+            declareTable("use", ContentUse.getDefaultInstance(), "content_id");
 
-    /** Content id. */
-    public static final Table<ContentHead> CONTENT_HEADS = new Table<>("head", ContentHead.parser());
+    public static final Table<ContentHead> CONTENT_HEADS =
+            declareTable("head", ContentHead.getDefaultInstance(), "content_id");
 
-    /** Content id. Absent if the tail is at {@link #createStreamedTailKey}. */
-    public static final Table<ContentTail> CONTENT_TAILS = new Table<>("tail", ContentTail.parser());
+    /** A row is absent if the tail is at {@link #createStreamedTailKey}. */
+    public static final Table<ContentTail> CONTENT_TAILS =
+            declareTable("tail", ContentTail.getDefaultInstance(), "content_id");
 
-    /** Day since 1970, digest. */
-    public static final Table<Empty> DELIVERIES = new Table<>("delivery", Empty.parser());
+    public static final Table<Delivery> DELIVERIES =
+            declareTable("delivery", Delivery.getDefaultInstance(), "day", "digest");
 
-    /** Mailbox name. */
-    public static final Table<Empty> SUBSCRIPTIONS = new Table<>("subscription", Empty.parser());
+    public static final Table<SubscribedName> SUBSCRIPTIONS =
+            declareTable("subscription", SubscribedName.getDefaultInstance(), "mailbox_name");
 
-    /** Folder id, annotation key. */
-    public static final Table<StringValue> ANNOTATIONS = new Table<>("annotation", StringValue.parser());
+    public static final Table<Annotation> ANNOTATIONS =
+            declareTable("annotation", Annotation.getDefaultInstance(), "folder_id", "key");
 
-    /** Owner, folder id. A superset of the folders of other accounts whose ACL names this one. */
-    public static final Table<Empty> GRANTS = new Table<>("grant", Empty.parser());
+    /** A superset of the folders of other accounts whose ACL names this one. */
+    public static final Table<Grant> GRANTS = declareTable("grant", Grant.getDefaultInstance(), "owner", "folder_id");
 
     private Tables() {}
 
@@ -70,5 +80,9 @@ public final class Tables {
     static FolderName getFolderName(ReadTransaction transaction, FolderPath path) {
         return Objects.requireNonNullElse(
                 FOLDER_NAMES.getRow(transaction, path.getNamespace(), path.getName()), FolderName.getDefaultInstance());
+    }
+
+    private static <R extends Message> Table<R> declareTable(String name, R defaultRow, String... primaryKey) {
+        return Table.createBuilder(name, defaultRow).setPrimaryKey(primaryKey).build();
     }
 }

@@ -3,7 +3,7 @@ package io.kopra.mailstore;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.kopra.api.ReadTransaction;
-import io.kopra.api.proto.KeyRange;
+import io.kopra.api.table.Selection;
 import io.kopra.mailstore.proto.StoredMessage;
 import io.kopra.mailstore.proto.UidBlock;
 import io.kopra.mailstore.proto.UidInterval;
@@ -25,9 +25,10 @@ public final class UidBlocks {
     /** Returns the UIDs in {@code interval} whose bit is set in {@code bitmap}, in ascending order. */
     public static LongStream streamUids(
             ReadTransaction transaction, long folderId, UidInterval interval, Function<UidBlock, ByteString> bitmap) {
-        KeyRange range =
-                Tables.UID_BLOCKS.createRange(folderId, computeFirstUid(interval.getFirst()), interval.getLast());
-        return Streams.stream(Tables.UID_BLOCKS.iterateRows(transaction, range))
+        Selection blocks = Selection.matchPrefix(folderId)
+                .withMin(computeFirstUid(interval.getFirst()))
+                .withMax(interval.getLast());
+        return Streams.stream(Tables.UID_BLOCKS.iterateRows(transaction, blocks))
                 .flatMapToLong(block ->
                         decodeBitmap(bitmap.apply(block)).stream().mapToLong(index -> block.getFirstUid() + index))
                 .filter(uid -> interval.getFirst() <= uid && uid <= interval.getLast());

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Converts keys and values between bytes and the command line, as a picocli mixin. */
-final class DataEncoding {
+sealed class DataEncoding permits KeyEncoding {
     @Option(names = "--hex", description = "Keys and values are hexadecimal instead of UTF-8, in and out.")
     boolean isHex;
 
@@ -46,6 +46,20 @@ final class DataEncoding {
         return isHex ? formatHex(bytes) : Text.escapeBytes(bytes);
     }
 
+    /** Like {@link #formatBytes}, but formats a tuple as {@code --tuple} takes it. */
+    String formatKey(ByteString key) {
+        return TupleKeys.describeKey(key)
+                .filter(_ -> !isHex)
+                .map(tuple -> Text.escapeText(tuple.toString()))
+                .orElseGet(() -> formatBytes(key));
+    }
+
+    /** Like {@link #addField}. A tuple also gets the field {@code name_tuple}. */
+    void addKeyField(JsonObject json, String name, ByteString key) {
+        addField(json, name, key);
+        TupleKeys.describeKey(key).ifPresent(tuple -> json.add(name + "_tuple", tuple));
+    }
+
     /** Adds the field {@code name}. Bytes that are not UTF-8 also get the exact field {@code name_hex}. */
     void addField(JsonObject json, String name, @Nullable ByteString bytes) {
         json.addProperty(name, bytes == null ? null : isHex ? formatHex(bytes) : bytes.toStringUtf8());
@@ -57,7 +71,13 @@ final class DataEncoding {
     JsonObject describeMutation(Mutation mutation) {
         JsonObject json = new JsonObject();
         json.addProperty("kind", getKind(mutation));
-        getFields(mutation).forEach((name, bytes) -> addField(json, name, bytes));
+        getFields(mutation).forEach((name, bytes) -> {
+            if (name.equals("value")) {
+                addField(json, name, bytes);
+            } else {
+                addKeyField(json, name, bytes);
+            }
+        });
         return json;
     }
 

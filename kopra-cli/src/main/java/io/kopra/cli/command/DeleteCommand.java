@@ -9,13 +9,13 @@ import picocli.CommandLine.Parameters;
 @Command(name = "delete", description = "Delete one row.")
 public final class DeleteCommand extends WriteCommand {
     @Mixin
-    DataEncoding encoding = new DataEncoding();
+    KeyEncoding encoding = new KeyEncoding();
 
     @Parameters(index = "1", paramLabel = "KEY")
     String key = "";
 
     @Override
     void setAction(CommitRequest.Builder commit) {
-        commit.getWritesBuilder().addMutations(Mutations.createDelete(encoding.parseBytes(key)));
+        commit.getWritesBuilder().addMutations(Mutations.createDelete(encoding.parseKey(key)));
     }
 }

@@ -21,7 +21,7 @@ public final class GetCommand implements KopraCommand {
     ReadOptions read = new ReadOptions();
 
     @Mixin
-    DataEncoding encoding = new DataEncoding();
+    KeyEncoding encoding = new KeyEncoding();
 
     @Parameters(index = "0", paramLabel = "GROUP")
     String groupId = "";
@@ -31,7 +31,7 @@ public final class GetCommand implements KopraCommand {
 
     @Override
     public CommandResult runCommand(Terminal terminal) throws Exception {
-        Key rowKey = Key.fromBytes(encoding.parseBytes(key));
+        Key rowKey = Key.fromBytes(encoding.parseKey(key));
         try (AsyncKopraClient client = connection.openClient()) {
             ValueResult result = client.getValue(groupId, rowKey, read.getMode(), connection.getTimeout())
                     .get();

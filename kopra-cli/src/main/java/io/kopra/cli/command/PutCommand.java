@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "put", description = "Write one row.")
 public final class PutCommand extends WriteCommand {
     @Mixin
-    DataEncoding encoding = new DataEncoding();
+    KeyEncoding encoding = new KeyEncoding();
 
     @Parameters(index = "1", paramLabel = "KEY")
     String key = "";
@@ -37,6 +37,6 @@ public final class PutCommand extends WriteCommand {
         ByteString valueBytes = valueFile != null
                 ? DataEncoding.readFile(valueFile, Limits.MAX_TRANSACTION_BYTES)
                 : encoding.parseBytes(Objects.requireNonNull(value));
-        commit.getWritesBuilder().addMutations(Mutations.createPut(encoding.parseBytes(key), valueBytes));
+        commit.getWritesBuilder().addMutations(Mutations.createPut(encoding.parseKey(key), valueBytes));
     }
 }

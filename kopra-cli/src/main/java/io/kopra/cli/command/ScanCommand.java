@@ -35,7 +35,7 @@ public final class ScanCommand implements KopraCommand {
     ReadOptions read = new ReadOptions();
 
     @Mixin
-    DataEncoding encoding = new DataEncoding();
+    KeyEncoding encoding = new KeyEncoding();
 
     @Parameters(index = "0", paramLabel = "GROUP")
     String groupId = "";
@@ -64,11 +64,11 @@ public final class ScanCommand implements KopraCommand {
     }
 
     private KeyRange createRange() {
-        KeyRange range = KeyRanges.createPrefixRange(encoding.parseBytes(prefix));
+        KeyRange range = KeyRanges.createPrefixRange(encoding.parseKey(prefix));
         if (afterKey == null) {
             return range;
         }
-        ByteString start = KeyRanges.computeSuccessor(encoding.parseBytes(afterKey));
+        ByteString start = KeyRanges.computeSuccessor(encoding.parseKey(afterKey));
         if (!KeyRanges.isBeforeEnd(start, range.getEnd())) {
             // An empty range is valid, but one whose start is above its end is not.
             return KeyRanges.createRange(range.getEnd(), range.getEnd());
@@ -100,11 +100,11 @@ public final class ScanCommand implements KopraCommand {
                                     .formatted(MAX_JSON_BYTES));
                 }
                 JsonObject rowJson = new JsonObject();
-                encoding.addField(rowJson, "key", row.getKey());
+                encoding.addKeyField(rowJson, "key", row.getKey());
                 encoding.addField(rowJson, "value", row.getValue());
                 rows.add(rowJson);
             } else if (!terminal.printLine(
-                    encoding.formatBytes(row.getKey()) + "\t" + encoding.formatBytes(row.getValue()))) {
+                    encoding.formatKey(row.getKey()) + "\t" + encoding.formatBytes(row.getValue()))) {
                 break;
             }
         }

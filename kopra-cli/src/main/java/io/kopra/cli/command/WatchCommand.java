@@ -52,7 +52,7 @@ public final class WatchCommand implements KopraCommand {
     ConnectionOptions connection = new ConnectionOptions();
 
     @Mixin
-    DataEncoding encoding = new DataEncoding();
+    KeyEncoding encoding = new KeyEncoding();
 
     @Parameters(index = "0", paramLabel = "GROUP")
     String groupId = "";
@@ -120,7 +120,7 @@ public final class WatchCommand implements KopraCommand {
         boolean hasDeadline = terminal.isJson() || connection.timeout != null;
         long deadlineNanos = System.nanoTime() + connection.getTimeout().toNanos();
         WatchRequest.Builder request = WatchRequest.newBuilder()
-                .setRange(KeyRanges.createPrefixRange(encoding.parseBytes(prefix)))
+                .setRange(KeyRanges.createPrefixRange(encoding.parseKey(prefix)))
                 .setIsPositionsOnly(isPositionsOnly);
         do {
             long remainingNanos = hasDeadline ? deadlineNanos - System.nanoTime() : Long.MAX_VALUE;
@@ -189,8 +189,10 @@ public final class WatchCommand implements KopraCommand {
         }
         return terminal.printLine(change.getMutationsList().stream()
                 .map(mutation -> change.getPosition() + "\t" + DataEncoding.getKind(mutation) + "\t"
-                        + DataEncoding.getFields(mutation).values().stream()
-                                .map(encoding::formatBytes)
+                        + DataEncoding.getFields(mutation).entrySet().stream()
+                                .map(field -> field.getKey().equals("value")
+                                        ? encoding.formatBytes(field.getValue())
+                                        : encoding.formatKey(field.getValue()))
                                 .collect(Collectors.joining("\t")))
                 .collect(Collectors.joining("\n")));
     }

@@ -24,6 +24,10 @@ public final class Json {
         return GSON.toJson(value);
     }
 
+    public static <T> T parseValue(String text, Class<T> type) {
+        return GSON.fromJson(text, type);
+    }
+
     public static JsonObject convertToObject(Object value) {
         return GSON.toJsonTree(value).getAsJsonObject();
     }

@@ -112,6 +112,7 @@ record GroupListing(NodeRuntime runtime, Topology topology, ReplicaCache replica
                         .setLastPosition(header.getLastPosition())
                         .setCommitPosition(header.getCommitPosition())
                         .setHistoryId(HistoryChain.getHistoryId(header.getCommitPosition(), state))
+                        .setIsAbsent(state.getIsDeleted() || header.getCommitPosition() <= state.getHiddenEntryCount())
                         .setHomeSite(state.getPlacement().getHomeSite());
             }
             return true;

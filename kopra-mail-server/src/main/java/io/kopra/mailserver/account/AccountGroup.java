@@ -206,7 +206,7 @@ public final class AccountGroup implements ReadTransaction {
                 return outcome;
             }
             ReadRequest request = ReadRequest.newBuilder()
-                    .addQueries(Tables.ACCOUNT.createGetQuery())
+                    .addQueries(Queries.createGetQuery(Tables.ACCOUNT))
                     .build();
             Response response = recordFailure(() -> client.executeRead(groupId, request, storage.timeout()));
             // A return to position 0 needs a recovery or a restart of nodes, which itself takes over a second.
@@ -269,7 +269,7 @@ public final class AccountGroup implements ReadTransaction {
 
     /** Returns no row of a group that has been reset until its folders have a new UIDVALIDITY. */
     private List<QueryResult> executeCurrentRead(List<Query> queries) {
-        Query accountQuery = Tables.ACCOUNT.createGetQuery();
+        Query accountQuery = Queries.createGetQuery(Tables.ACCOUNT);
         ReadRequest request = ReadRequest.newBuilder()
                 .addAllQueries(queries)
                 .addQueries(accountQuery)
@@ -277,7 +277,7 @@ public final class AccountGroup implements ReadTransaction {
         Response response = recordFailure(() -> client.executeRead(groupId, request, storage.timeout()));
         QueryResult account = response.getResultsList().getLast();
         if (account.hasValue()
-                && Tables.ACCOUNT.parseValue(account.getValue()).getResetToken() != response.getResetToken()) {
+                && Tables.ACCOUNT.parseRow(account.getValue()).getResetToken() != response.getResetToken()) {
             callProcedure(AccountCall.newBuilder());
             return executeRead(queries);
         }

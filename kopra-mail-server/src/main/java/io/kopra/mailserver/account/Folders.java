@@ -1,6 +1,7 @@
 package io.kopra.mailserver.account;
 
 import io.kopra.api.proto.Query;
+import io.kopra.api.table.Selection;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.proto.AccountCall;
 import io.kopra.mailstore.proto.AccountResult;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds, creates, renames and deletes the folders of an account. */
 public final class Folders {
-    private static final Query ALL_FOLDERS = Tables.FOLDERS.createPrefixQuery();
+    private static final Query ALL_FOLDERS = Queries.createPrefixQuery(Tables.FOLDERS);
 
     private final AccountGroup group;
 
@@ -61,7 +62,7 @@ public final class Folders {
     /** Returns the queries that {@link #findFolder} probably needs. */
     public List<Query> predictQueries(FolderPath path) {
         Folder known = knownFolders.get(path);
-        return known == null ? List.of(ALL_FOLDERS) : List.of(Tables.FOLDERS.createGetQuery(known.getId()));
+        return known == null ? List.of(ALL_FOLDERS) : List.of(Queries.createGetQuery(Tables.FOLDERS, known.getId()));
     }
 
     public @Nullable Folder findFolder(FolderPath path) {
@@ -82,7 +83,7 @@ public final class Folders {
 
     public List<Folder> listFolders() {
         group.prefetchRows(List.of(ALL_FOLDERS));
-        List<Folder> folders = List.copyOf(Tables.FOLDERS.readRows(group).values());
+        List<Folder> folders = Tables.FOLDERS.readRows(group, Selection.ALL);
         knownFolders.clear();
         folders.forEach(this::rememberFolder);
         return folders;

@@ -167,7 +167,7 @@ public final class MessageContents {
         if (headValue == null) {
             return null;
         }
-        ContentHead head = Tables.CONTENT_HEADS.parseValue(headValue);
+        ContentHead head = Tables.CONTENT_HEADS.parseRow(headValue);
         if (!needsTail(message, includesBody)) {
             return new LoadedMessage(
                     message, head, new ByteContent(head.getData().toByteArray()));
@@ -175,7 +175,7 @@ public final class MessageContents {
         ByteString tailValue = Objects.requireNonNull(values.get(createTailKey(message)), "A message has no tail");
         if (!message.getIsStreamed()) {
             ByteString bytes = head.getData()
-                    .concat(Tables.CONTENT_TAILS.parseValue(tailValue).getData());
+                    .concat(Tables.CONTENT_TAILS.parseRow(tailValue).getData());
             return new LoadedMessage(message, head, new ByteContent(bytes.toByteArray()));
         }
         return new LoadedMessage(message, head, new Content() {

@@ -2,7 +2,7 @@ package io.kopra.mailserver.account;
 
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.Query;
-import io.kopra.mailstore.Table;
+import io.kopra.api.table.Selection;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.UidBlocks;
 import io.kopra.mailstore.proto.AccountCall;
@@ -21,12 +21,16 @@ import java.util.stream.LongStream;
 /** Reads and changes the message rows of an account. A change of many messages is one commit for each batch. */
 public record Messages(AccountGroup group) {
     public static Query createRangeQuery(long folderId, UidInterval uids, int limit) {
-        return Table.createScanQuery(Tables.MESSAGES.createRange(folderId, uids.getFirst(), uids.getLast()), limit);
+        return Queries.createScanQuery(
+                Tables.MESSAGES.createScan(selectUids(folderId, uids).withLimit(limit)));
     }
 
     public Iterable<StoredMessage> iterateMessages(long folderId, UidInterval uids) {
-        return Tables.MESSAGES.iterateRows(
-                group, Tables.MESSAGES.createRange(folderId, uids.getFirst(), uids.getLast()));
+        return Tables.MESSAGES.iterateRows(group, selectUids(folderId, uids));
+    }
+
+    private static Selection selectUids(long folderId, UidInterval uids) {
+        return Selection.matchPrefix(folderId).withMin(uids.getFirst()).withMax(uids.getLast());
     }
 
     public void storeFlags(

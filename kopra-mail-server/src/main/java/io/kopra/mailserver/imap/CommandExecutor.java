@@ -6,6 +6,7 @@ import io.kopra.api.proto.Query;
 import io.kopra.mailserver.account.AccountGroup;
 import io.kopra.mailserver.account.MailAccount;
 import io.kopra.mailserver.account.Messages;
+import io.kopra.mailserver.account.Queries;
 import io.kopra.mailserver.james.Conversions;
 import io.kopra.mailserver.james.KopraMailboxId;
 import io.kopra.mailstore.Refusal;
@@ -135,8 +136,8 @@ final class CommandExecutor {
                 runAfterPrefetch(
                         request,
                         List.of(
-                                Tables.UID_BLOCKS.createPrefixQuery(
-                                        folder.getReference().getId()),
+                                Queries.createPrefixQuery(
+                                        Tables.UID_BLOCKS, folder.getReference().getId()),
                                 Messages.createRangeQuery(
                                         folder.getReference().getId(), UidBlocks.ALL_UIDS, Limits.DEFAULT_PAGE_ROWS)));
             default -> runAccountCommand(request);
@@ -164,9 +165,9 @@ final class CommandExecutor {
                 runAfterPrefetch(
                         request,
                         List.of(
-                                Tables.FOLDERS.createPrefixQuery(),
-                                Tables.SUBSCRIPTIONS.createPrefixQuery(),
-                                Tables.GRANTS.createPrefixQuery()));
+                                Queries.createPrefixQuery(Tables.FOLDERS),
+                                Queries.createPrefixQuery(Tables.SUBSCRIPTIONS),
+                                Queries.createPrefixQuery(Tables.GRANTS)));
             case ReplaceRequest _ ->
                 Responses.STATUS.taggedBad(request.getTag(), null, HumanReadableText.UNKNOWN_COMMAND);
             default -> runAfterPrefetch(request, List.of());
@@ -204,8 +205,8 @@ final class CommandExecutor {
             context.getOwnAccount()
                     .group()
                     .prefetchRows(List.of(
-                            Tables.FOLDERS.createGetQuery(knownFolder.getId()),
-                            Tables.UID_BLOCKS.createPrefixQuery(knownFolder.getId())));
+                            Queries.createGetQuery(Tables.FOLDERS, knownFolder.getId()),
+                            Queries.createPrefixQuery(Tables.UID_BLOCKS, knownFolder.getId())));
         }
         try {
             StatusResponse response = context.runJamesProcessor(request);

@@ -6,12 +6,12 @@ import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
+import io.kopra.api.table.Selection;
 import io.kopra.mailserver.account.MailAccount;
 import io.kopra.mailserver.account.Messages;
 import io.kopra.mailserver.account.UidIntervals;
 import io.kopra.mailserver.james.Conversions;
 import io.kopra.mailstore.FlagNames;
-import io.kopra.mailstore.Table;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.proto.StoreFlags;
 import io.kopra.mailstore.proto.StoredMessage;
@@ -120,8 +120,10 @@ record FetchCommand(CommandContext context, SelectedFolder selected, FetchReques
             return uids;
         }
         return UidIntervals.collectUids(changes.getRowsList().stream()
-                .mapToLong(row ->
-                        Tables.MESSAGES_BY_MOD_SEQ.parseValue(row.getValue()).getUid())
+                .mapToLong(row -> Tables.MESSAGES_BY_MOD_SEQ
+                        .parseEntry(row)
+                        .storedFields()
+                        .getUid())
                 .filter(uid ->
                         uids.stream().anyMatch(interval -> interval.getFirst() <= uid && uid <= interval.getLast())));
     }
@@ -129,7 +131,7 @@ record FetchCommand(CommandContext context, SelectedFolder selected, FetchReques
     /** Returns scans of the first intervals, for at most a page of rows in all. */
     private List<Query> createMessageQueries(List<UidInterval> uids) {
         List<Query> queries = new ArrayList<>();
-        int remainingRows = Table.PAGE_ROWS;
+        int remainingRows = Selection.PAGE_ROWS;
         for (UidInterval interval : Iterables.limit(uids, MAX_PREFETCHED_INTERVALS)) {
             // A page that reaches its limit does not show that the range has ended.
             int limit = (int) Math.min(remainingRows, interval.getLast() - interval.getFirst() + 2);

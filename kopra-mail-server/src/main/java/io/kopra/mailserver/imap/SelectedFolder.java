@@ -7,17 +7,17 @@ import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
+import io.kopra.api.table.Selection;
 import io.kopra.mailserver.account.AccountGroup;
 import io.kopra.mailserver.account.Folders;
 import io.kopra.mailserver.account.MailAccount;
+import io.kopra.mailserver.account.Queries;
 import io.kopra.mailserver.account.UidIntervals;
 import io.kopra.mailserver.james.Conversions;
 import io.kopra.mailserver.james.KopraMailboxId;
 import io.kopra.mailstore.Refusal;
-import io.kopra.mailstore.Table;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.UidBlocks;
-import io.kopra.mailstore.proto.FlagState;
 import io.kopra.mailstore.proto.Folder;
 import io.kopra.mailstore.proto.FolderReference;
 import io.kopra.mailstore.proto.StoredMessage;
@@ -63,7 +63,7 @@ final class SelectedFolder {
     private final KopraMailboxId id;
     private final FolderReference reference;
     private final boolean isReadOnly;
-    private final NavigableMap<Long, FlagState> unreportedFlagsByUid = new TreeMap<>();
+    private final NavigableMap<Long, StoredMessage> unreportedFlagsByUid = new TreeMap<>();
     private final NavigableSet<Long> unreportedExpungedUids = new TreeSet<>();
 
     /** The changes above {@link #synchronizedModSeq} that the client made itself. */
@@ -123,15 +123,15 @@ final class SelectedFolder {
     /** Returns the queries that {@link #synchronizeFolder} starts with. */
     List<Query> createQueries() {
         return List.of(
-                Tables.FOLDERS.createGetQuery(folder.getId()), createChangeQuery(synchronizedModSeq, FIRST_PAGE_ROWS));
+                Queries.createGetQuery(Tables.FOLDERS, folder.getId()),
+                createChangeQuery(synchronizedModSeq, FIRST_PAGE_ROWS));
     }
 
     /** Returns a scan of the messages whose MODSEQ is above {@code modSeq}. */
     Query createChangeQuery(long modSeq, int limit) {
-        return Table.createScanQuery(
-                Tables.MESSAGES_BY_MOD_SEQ.createRange(
-                        folder.getId(), LongMath.saturatedAdd(modSeq, 1), Long.MAX_VALUE),
-                limit);
+        return Queries.createScanQuery(Tables.MESSAGES_BY_MOD_SEQ.createScan(Selection.matchPrefix(folder.getId())
+                .withMin(LongMath.saturatedAdd(modSeq, 1))
+                .withLimit(limit)));
     }
 
     /** A CONDSTORE client resumes from the highest MODSEQ that it has seen, so the command must report all changes up to it. */
@@ -150,7 +150,7 @@ final class SelectedFolder {
      */
     void synchronizeFolder() {
         AccountGroup group = getAccount().group();
-        NavigableMap<Long, FlagState> changesByUid = new TreeMap<>();
+        NavigableMap<Long, StoredMessage> changesByUid = new TreeMap<>();
         List<Query> queries = createQueries();
         // Each page is read with the folder, so that the folder's count matches the last page.
         for (Scan scan = queries.getLast().getScan(); scan != null; ) {
@@ -158,14 +158,15 @@ final class SelectedFolder {
                     List.of(queries.getFirst(), Query.newBuilder().setScan(scan).build()));
             QueryResult page = group.scanPage(scan);
             for (Row row : page.getRowsList()) {
-                FlagState change = Tables.MESSAGES_BY_MOD_SEQ.parseValue(row.getValue());
+                StoredMessage change =
+                        Tables.MESSAGES_BY_MOD_SEQ.parseEntry(row).storedFields();
                 changesByUid.put(change.getUid(), change);
             }
             scan = KeyRanges.continueScan(
-                    scan.toBuilder().setLimit(Table.PAGE_ROWS).build(), page);
+                    scan.toBuilder().setLimit(Selection.PAGE_ROWS).build(), page);
         }
         acceptFolder(Tables.FOLDERS.getRow(group, folder.getId()));
-        for (FlagState change : changesByUid.values()) {
+        for (StoredMessage change : changesByUid.values()) {
             synchronizedModSeq = Math.max(synchronizedModSeq, change.getModSeq());
             if (change.getUid() <= lastAnnouncedUid
                     && change.getModSeq() > ownModSeqsByUid.getOrDefault(change.getUid(), 0L)) {
@@ -224,7 +225,7 @@ final class SelectedFolder {
 
     void markFlagsKnown(StoredMessage message) {
         ownModSeqsByUid.put(message.getUid(), message.getModSeq());
-        FlagState unreported = unreportedFlagsByUid.get(message.getUid());
+        StoredMessage unreported = unreportedFlagsByUid.get(message.getUid());
         if (unreported != null && unreported.getModSeq() <= message.getModSeq()) {
             unreportedFlagsByUid.remove(message.getUid());
         }

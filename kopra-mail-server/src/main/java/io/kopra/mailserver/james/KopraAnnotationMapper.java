@@ -1,9 +1,10 @@
 package io.kopra.mailserver.james;
 
-import com.google.protobuf.StringValue;
+import io.kopra.api.table.Selection;
 import io.kopra.mailserver.account.AccountGroup;
 import io.kopra.mailserver.account.SessionAccounts;
 import io.kopra.mailstore.Tables;
+import io.kopra.mailstore.proto.Annotation;
 import java.util.List;
 import java.util.Set;
 import org.apache.james.mailbox.model.MailboxAnnotation;
@@ -15,10 +16,8 @@ import org.apache.james.mailbox.store.mail.AnnotationMapper;
 record KopraAnnotationMapper(SessionAccounts accounts) implements AnnotationMapper {
     @Override
     public List<MailboxAnnotation> getAllAnnotations(MailboxId mailboxId) {
-        return Tables.ANNOTATIONS.readRows(getGroup(mailboxId), getFolderId(mailboxId)).entrySet().stream()
-                .map(row -> MailboxAnnotation.newInstance(
-                        new MailboxAnnotationKey(row.getKey().getString(2)),
-                        row.getValue().getValue()))
+        return Tables.ANNOTATIONS.readRows(getGroup(mailboxId), Selection.matchPrefix(getFolderId(mailboxId))).stream()
+                .map(row -> MailboxAnnotation.newInstance(new MailboxAnnotationKey(row.getKey()), row.getValue()))
                 .toList();
     }
 
@@ -53,8 +52,13 @@ record KopraAnnotationMapper(SessionAccounts accounts) implements AnnotationMapp
                 .getValue()
                 .orElseThrow(() -> new IllegalArgumentException("annotation " + key + " has no value"));
         getGroup(mailboxId)
-                .runTransaction(transaction ->
-                        Tables.ANNOTATIONS.putRow(transaction, StringValue.of(value), getFolderId(mailboxId), key));
+                .runTransaction(transaction -> Tables.ANNOTATIONS.putRow(
+                        transaction,
+                        Annotation.newBuilder()
+                                .setFolderId(getFolderId(mailboxId))
+                                .setKey(key)
+                                .setValue(value)
+                                .build()));
     }
 
     @Override

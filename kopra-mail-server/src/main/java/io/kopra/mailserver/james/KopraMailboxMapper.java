@@ -1,19 +1,19 @@
 package io.kopra.mailserver.james;
 
 import com.github.fge.lambdas.Throwing;
-import com.google.protobuf.Empty;
 import io.kopra.api.ReadTransaction;
+import io.kopra.api.table.Selection;
 import io.kopra.mailserver.account.Folders;
 import io.kopra.mailserver.account.SessionAccounts;
 import io.kopra.mailstore.Refusal;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.proto.Folder;
 import io.kopra.mailstore.proto.FolderReference;
+import io.kopra.mailstore.proto.Grant;
 import io.kopra.mailstore.proto.RenameFolder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -99,9 +99,9 @@ record KopraMailboxMapper(SessionAccounts accounts, Supplier<Set<String>> owners
     @Override
     public Flux<Mailbox> findNonPersonalMailboxes(Username user, MailboxACL.Right right) {
         return Failures.deferCall(() -> Tables.GRANTS.readRows(
-                        accounts.getAccount(user.asString()).group()))
-                .flatMapIterable(Map::keySet)
-                .concatMap(key -> findMailboxById(new KopraMailboxId(key.getString(1), key.getLong(2)))
+                        accounts.getAccount(user.asString()).group(), Selection.ALL))
+                .flatMapIterable(grants -> grants)
+                .concatMap(grant -> findMailboxById(new KopraMailboxId(grant.getOwner(), grant.getFolderId()))
                         .onErrorComplete(MailboxNotFoundException.class))
                 .filter(mailbox -> mailbox.getACL()
                         .getEntries()
@@ -157,7 +157,11 @@ record KopraMailboxMapper(SessionAccounts accounts, Supplier<Set<String>> owners
                     .forEach(grantee -> accounts.getAccount(grantee)
                             .group()
                             .runTransaction(transaction -> Tables.GRANTS.putRow(
-                                    transaction, Empty.getDefaultInstance(), id.owner(), id.folderId())));
+                                    transaction,
+                                    Grant.newBuilder()
+                                            .setOwner(id.owner())
+                                            .setFolderId(id.folderId())
+                                            .build())));
             List<ACLDiff> attempts = new ArrayList<>();
             accounts.getAccount(id.owner()).group().runTransaction(transaction -> {
                 Folder folder = requireFolder(transaction, id);
@@ -168,8 +172,7 @@ record KopraMailboxMapper(SessionAccounts accounts, Supplier<Set<String>> owners
                         folder.toBuilder()
                                 .clearAcl()
                                 .putAllAcl(Conversions.encodeAcl(newAcl))
-                                .build(),
-                        id.folderId());
+                                .build());
                 attempts.add(ACLDiff.computeDiff(oldAcl, newAcl));
             });
             // Ends the session's speculation on folders without an ACL.

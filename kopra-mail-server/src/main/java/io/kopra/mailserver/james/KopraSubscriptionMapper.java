@@ -1,9 +1,10 @@
 package io.kopra.mailserver.james;
 
-import com.google.protobuf.Empty;
+import io.kopra.api.table.Selection;
 import io.kopra.mailserver.account.AccountGroup;
 import io.kopra.mailserver.account.SessionAccounts;
 import io.kopra.mailstore.Tables;
+import io.kopra.mailstore.proto.SubscribedName;
 import java.util.List;
 import org.apache.james.core.Username;
 import org.apache.james.mailbox.store.user.SubscriptionMapper;
@@ -14,7 +15,10 @@ record KopraSubscriptionMapper(SessionAccounts accounts) implements Subscription
     public void save(Subscription subscription) {
         getGroup(subscription.getUser())
                 .runTransaction(transaction -> Tables.SUBSCRIPTIONS.putRow(
-                        transaction, Empty.getDefaultInstance(), subscription.getMailbox()));
+                        transaction,
+                        SubscribedName.newBuilder()
+                                .setMailboxName(subscription.getMailbox())
+                                .build()));
     }
 
     @Override
@@ -25,8 +29,8 @@ record KopraSubscriptionMapper(SessionAccounts accounts) implements Subscription
 
     @Override
     public List<Subscription> findSubscriptionsForUser(Username user) {
-        return Tables.SUBSCRIPTIONS.readRows(getGroup(user)).keySet().stream()
-                .map(key -> new Subscription(user, key.getString(1)))
+        return Tables.SUBSCRIPTIONS.readRows(getGroup(user), Selection.ALL).stream()
+                .map(row -> new Subscription(user, row.getMailboxName()))
                 .toList();
     }
 

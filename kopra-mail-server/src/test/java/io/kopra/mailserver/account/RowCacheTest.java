@@ -9,7 +9,6 @@ import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
-import io.kopra.mailstore.Table;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -54,9 +53,10 @@ class RowCacheTest {
         int start = random.nextInt(KEY_COUNT);
         return random.nextBoolean()
                 ? Query.newBuilder().setGet(encodeKey(start)).build()
-                : Table.createScanQuery(
-                        KeyRanges.createRange(encodeKey(start), encodeKey(start + random.nextInt(1, 10))),
-                        random.nextInt(1, 6));
+                : Queries.createScanQuery(Scan.newBuilder()
+                        .setRange(KeyRanges.createRange(encodeKey(start), encodeKey(start + random.nextInt(1, 10))))
+                        .setLimit(random.nextInt(1, 6))
+                        .build());
     }
 
     private static QueryResult executeQuery(List<Row> rows, Query query) {

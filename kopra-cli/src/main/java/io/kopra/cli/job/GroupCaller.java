@@ -1,0 +1,78 @@
+package io.kopra.cli.job;
+
+import com.google.common.base.Ascii;
+import com.google.common.util.concurrent.RateLimiter;
+import com.google.protobuf.ByteString;
+import io.kopra.api.Jobs;
+import io.kopra.api.TransactionId;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.RequestError;
+import io.kopra.cli.framework.CommandException;
+import io.kopra.client.CommitOutcome;
+import io.kopra.client.KopraClient;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * Calls a job's procedure on one group until it is finished. Each step has named ids, so a later run gets the results of
+ * the earlier ones. A step's next id is used only after its previous id can never commit.
+ */
+record GroupCaller(KopraClient client, JobStore.Job job, RateLimiter rateLimiter, Duration timeout) {
+    /** Returns the error, if the group has failed. */
+    Optional<String> runSteps(String groupId) {
+        for (long step = 0; ; step++) {
+            switch (runStep(groupId, step)) {
+                case CommitOutcome.Committed committed -> {
+                    if (committed.isResultErased()) {
+                        return Optional.of("Step " + step + " has committed, but its result has been erased");
+                    }
+                    if (!committed.result().equals(Jobs.CALL_AGAIN)) {
+                        return Optional.empty();
+                    }
+                }
+                case CommitOutcome.Refused refused -> {
+                    return Optional.of(describeError(refused.error()));
+                }
+                case CommitOutcome.Unknown unknown -> {
+                    return Optional.of(describeError(unknown.error()));
+                }
+            }
+        }
+    }
+
+    /** Each run of the job may add one attempt. */
+    private CommitOutcome runStep(String groupId, long step) {
+        for (int attempt = 1; ; attempt++) {
+            TransactionId id = TransactionId.fromName("kopra-job/" + job.id() + "/" + step + "/" + attempt);
+            CommitOutcome outcome = callProcedure(groupId, id);
+            if (attempt == job.runCount()
+                    || !(outcome instanceof CommitOutcome.Refused refused)
+                    || refused.error().getIsRetryable()) {
+                return outcome;
+            }
+            // The group does not remember every refusal, but it does remember the result of this call.
+            outcome = client.resolveCommit(groupId, id, timeout);
+            if (!(outcome instanceof CommitOutcome.Refused resolved)
+                    || resolved.error().getIsRetryable()) {
+                return outcome;
+            }
+        }
+    }
+
+    private CommitOutcome callProcedure(String groupId, TransactionId id) {
+        rateLimiter.acquire();
+        if (Thread.currentThread().isInterrupted()) {
+            throw new CommandException("INTERRUPTED", "The job was interrupted");
+        }
+        CommitRequest.Builder commit = CommitRequest.newBuilder().setTransactionId(id.bytes());
+        commit.getProcedureCallBuilder()
+                .setName(job.task().procedure())
+                .setArgument(ByteString.fromHex(job.task().argumentHex()));
+        return client.executeCommit(groupId, commit.build(), timeout);
+    }
+
+    private static String describeError(RequestError error) {
+        String code = error.getRefusalCode().isEmpty() ? error.getCode().name() : error.getRefusalCode();
+        return code + ": " + Ascii.truncate(error.getMessage(), 300, "...");
+    }
+}

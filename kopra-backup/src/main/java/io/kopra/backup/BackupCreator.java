@@ -257,7 +257,9 @@ public final class BackupCreator {
             }
         }
         ShardMap cutMap = control.submitChange(BackupChange.Kind.START_CUT, runId);
-        manifest.setRunId(runId).setCutEpoch(cutMap.getBackup().getCutEpoch());
+        manifest.setRunId(runId)
+                .setCutEpoch(cutMap.getBackup().getCutEpoch())
+                .setClusterVersion(cutMap.getClusterVersion());
         if (cutMap.getProcedures().getActiveNumber() != 0) {
             manifest.setProcedures(ProcedureVersions.getActiveVersion(cutMap.getProcedures()));
         }
@@ -370,6 +372,7 @@ public final class BackupCreator {
         return BackupManifest.newBuilder()
                 .setFormatVersion(Repository.FORMAT_VERSION)
                 .setClusterId(shardMap.getClusterId())
+                .setClusterVersion(shardMap.getClusterVersion())
                 .setCreatedMillis(System.currentTimeMillis())
                 .setShardCount(shardMap.getShardsCount())
                 .addAllSiteNames(

@@ -56,6 +56,7 @@ public record BackupRestorer(
     /** Replaces the user rows of {@code targetGroupId}, and returns the position from which they are visible. */
     public long restoreGroup(long runId, String groupId, String targetGroupId) {
         TaskExecutor.validateGroupId(targetGroupId);
+        checkClusterVersion();
         GroupEntry entry = backup.findGroup(groupId);
         if (entry == null) {
             throw new BackupException("NOT_FOUND", "The backup has no group " + groupId);
@@ -72,6 +73,7 @@ public record BackupRestorer(
 
     /** Verifies the backup, and returns the cluster to it. */
     public ClusterResult restoreCluster(long runId, OtherGroups otherGroups) {
+        checkClusterVersion();
         boolean isCut = backup.getManifest().getCutEpoch() != 0;
         checkArgument(
                 isCut || otherGroups != OtherGroups.DELETE,
@@ -322,6 +324,17 @@ public record BackupRestorer(
                 .asLong();
         return RestoreGroups.newBuilder()
                 .setTemplate(RestoreChunk.newBuilder().setRestoreId(restoreId).setIsFromOtherGroup(isOtherCluster()));
+    }
+
+    private void checkClusterVersion() {
+        int backupVersion = backup.getManifest().getClusterVersion();
+        int clusterVersion = Math.max(1, control.getShardMap().getClusterVersion());
+        if (backupVersion > clusterVersion) {
+            throw new BackupException(
+                    "INVALID_REQUEST",
+                    "The backup has cluster version %d, but the cluster has version %d. Upgrade all nodes, and run `kopra upgrade finalize`"
+                            .formatted(backupVersion, clusterVersion));
+        }
     }
 
     private boolean isOtherCluster() {

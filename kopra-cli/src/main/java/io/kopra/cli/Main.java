@@ -29,6 +29,7 @@ import io.kopra.cli.command.ScanCommand;
 import io.kopra.cli.command.SiteCommand;
 import io.kopra.cli.command.StartCommand;
 import io.kopra.cli.command.StatusCommand;
+import io.kopra.cli.command.UpgradeCommand;
 import io.kopra.cli.command.VerifyCommand;
 import io.kopra.cli.command.WatchCommand;
 import io.kopra.cli.framework.CommandRunner;
@@ -74,6 +75,7 @@ public final class Main {
             StartCommand.class,
             InitCommand.class,
             NodeCommand.class,
+            UpgradeCommand.class,
             SiteCommand.class,
             BackupCommand.class,
             BenchCommand.class,

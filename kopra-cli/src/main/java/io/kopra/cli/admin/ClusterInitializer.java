@@ -95,8 +95,12 @@ public final class ClusterInitializer {
         if (clusterIds.size() > 1) {
             throw new CommandException("CLUSTER_MISMATCH", "The nodes belong to different clusters: " + clusterIds);
         }
+        int clusterVersion = statuses.stream()
+                .mapToInt(result -> Objects.requireNonNull(result.value()).getHighestClusterVersion())
+                .min()
+                .orElseThrow();
         if (clusterIds.isEmpty()) {
-            ShardMap shardMap = createShardMap(UUID.randomUUID().toString(), members);
+            ShardMap shardMap = createShardMap(UUID.randomUUID().toString(), members, clusterVersion);
             return sendShardMap(shardMap, emptyMembers, new HashSet<>());
         }
         String clusterId = clusterIds.iterator().next();
@@ -104,7 +108,7 @@ public final class ClusterInitializer {
             return new Result(clusterId, members.size(), 0);
         }
         Progress progress = Json.readFile(progressFile, Progress.class);
-        ShardMap shardMap = createShardMap(clusterId, members);
+        ShardMap shardMap = createShardMap(clusterId, members, clusterVersion);
         if (!computeHash(shardMap).equals(progress.shardMapHash())) {
             throw new CommandException(
                     "CLUSTER_MISMATCH",
@@ -175,14 +179,16 @@ public final class ClusterInitializer {
         return members;
     }
 
-    private ShardMap createShardMap(String clusterId, List<Member> members) {
+    private ShardMap createShardMap(String clusterId, List<Member> members, int clusterVersion) {
         List<Site> sites = layout.addressesBySite().keySet().stream()
                 .map(name -> Site.newBuilder()
                         .setName(name)
                         .setIsWitnessOnly(layout.witnessOnlySites().contains(name))
                         .build())
                 .toList();
-        return ShardMaps.createShardMap(clusterId, sites, members, layout.shardCount());
+        return ShardMaps.createShardMap(clusterId, sites, members, layout.shardCount()).toBuilder()
+                .setClusterVersion(clusterVersion)
+                .build();
     }
 
     private static String computeHash(ShardMap shardMap) {

@@ -81,14 +81,17 @@ public final class LocalCluster {
 
     void stopCluster(Duration gracefulStopTimeout) throws IOException, InterruptedException {
         try (ClusterLock _ = lockCluster()) {
-            List<ManagedProcess> nodes = getProcesses(getNodes());
-            sendSignals(nodes, Signal.TERM);
-            sendSignals(nodes, Signal.CONT);
-            long deadlineNanos = System.nanoTime() + gracefulStopTimeout.toNanos();
-            for (ManagedProcess node : nodes) {
-                node.awaitExit(deadlineNanos);
-            }
+            stopProcesses(getProcesses(getNodes()), gracefulStopTimeout);
             killProcesses(getAllProcesses());
+        }
+    }
+
+    /** Sends SIGTERM, kills the nodes that do not exit, and returns when none is left. */
+    public List<LocalNode> stopNodes(List<String> targets) throws IOException, InterruptedException {
+        try (ClusterLock _ = lockCluster()) {
+            List<LocalNode> nodes = resolveTargets(targets);
+            stopProcesses(getProcesses(nodes), GRACEFUL_STOP_TIMEOUT);
+            return nodes;
         }
     }
 
@@ -347,6 +350,17 @@ public final class LocalCluster {
         for (ManagedProcess process : processes) {
             process.sendSignal(signal);
         }
+    }
+
+    private static void stopProcesses(List<ManagedProcess> processes, Duration gracefulStopTimeout)
+            throws IOException, InterruptedException {
+        sendSignals(processes, Signal.TERM);
+        sendSignals(processes, Signal.CONT);
+        long deadlineNanos = System.nanoTime() + gracefulStopTimeout.toNanos();
+        for (ManagedProcess process : processes) {
+            process.awaitExit(deadlineNanos);
+        }
+        killProcesses(processes);
     }
 
     private static void killProcesses(List<ManagedProcess> processes) throws IOException, InterruptedException {

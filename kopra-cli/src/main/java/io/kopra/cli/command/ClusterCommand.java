@@ -109,10 +109,16 @@ public final class ClusterCommand {
 
     @Command(
             name = "restart",
-            description = "Kill nodes if they run, and start them. It does not wait until they vote.")
+            description = "Kill nodes if they run, and start them with this build. It does not wait until they vote.")
     static final class Restart extends TargetCommand {
+        @Option(names = "--graceful", description = "Stop them with SIGTERM, as a service manager does.")
+        boolean isGraceful;
+
         @Override
         public CommandResult runCommand(Terminal terminal) throws Exception {
+            if (isGraceful) {
+                getCluster().stopNodes(targets);
+            }
             return reportNodes("Started", getCluster().restartNodes(targets));
         }
     }

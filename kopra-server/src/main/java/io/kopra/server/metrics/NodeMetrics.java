@@ -70,6 +70,8 @@ public final class NodeMetrics implements AutoCloseable {
         registerGauge(
                 "last.backup.timestamp.seconds",
                 () -> monitor.getShardMap().getBackup().getLastBackupMillis() / 1e3);
+        registerGauge("cluster.version", () -> monitor.getStatus().getClusterVersion());
+        registerGauge("highest.cluster.version", () -> monitor.getStatus().getHighestClusterVersion());
         Gauge.builder("kopra.release", () -> 1).tag("release", Release.NAME).register(registry);
         registry.getPrometheusRegistry().register(this::collectStageDelays);
         peerGauges = List.of(

@@ -72,6 +72,10 @@ final class RequestDecoder {
     private int copyFieldCount;
     private int exemptFieldCount;
     private boolean isPrivileged;
+    private boolean isInAction;
+
+    /** Names a field of the commit's action that this release lacks. Without it, the commit would have other effects. */
+    private @Nullable String unknownActionField;
 
     private RequestDecoder(byte[] bytes, int offset, int length) {
         this.bytes = bytes;
@@ -176,8 +180,20 @@ final class RequestDecoder {
         return Math.max(0, fieldCount - TYPICAL_FIELD_COUNT) * HEAP_BYTES_PER_FIELD;
     }
 
-    /** Throws {@link KopraException} if the request is malformed. */
+    /** Throws {@link KopraException} if the request is malformed, or is a commit that needs a newer release. */
     Call.Builder decodeCall() {
+        Call.Builder call = parseCall();
+        if (unknownActionField != null) {
+            // A node with a newer release may have executed an earlier copy.
+            throw new KopraException(
+                    call.getRequest().getCommit().getIsResend() ? ErrorCode.UNAVAILABLE : ErrorCode.INVALID_REQUEST,
+                    "The commit has %s, which this node's release lacks. Upgrade all nodes, and run `kopra upgrade finalize`"
+                            .formatted(unknownActionField));
+        }
+        return call;
+    }
+
+    private Call.Builder parseCall() {
         try {
             return fieldCount > MAX_DECODED_FIELDS
                     ? new MutationExtractor(bytes, offset, length).decodeCall(PARSER)
@@ -217,9 +233,20 @@ final class RequestDecoder {
                 int outerLimit = input.pushLimit(input.readRawVarint32());
                 Descriptor fieldType = field.getMessageType();
                 boolean startsExemption = isPrivileged && fieldType.equals(ExportedMessage.getDescriptor());
+                boolean wasInAction = isInAction;
+                // A restore checks the cluster version of its backup instead.
+                isInAction |= type.equals(CommitRequest.getDescriptor())
+                        && field.getNumber() != CommitRequest.RESTORE_CHUNK_FIELD_NUMBER;
                 countFields(input, fieldType, depth + 1, isExempt || startsExemption);
+                isInAction = wasInAction;
                 input.popLimit(outerLimit);
             } else {
+                if (field == null
+                        && isInAction
+                        && unknownActionField == null
+                        && type.findFieldByNumber(WireFormat.getTagFieldNumber(tag)) == null) {
+                    unknownActionField = "field %d of %s".formatted(WireFormat.getTagFieldNumber(tag), type.getName());
+                }
                 skipField(input, tag);
             }
         }

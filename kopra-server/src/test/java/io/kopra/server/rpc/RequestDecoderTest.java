@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.UnknownFieldSet;
 import io.kopra.api.EncodedFields;
 import io.kopra.api.Key;
 import io.kopra.api.KopraException;
@@ -71,6 +72,24 @@ class RequestDecoderTest {
             }
         }
         assertThat(decodedCount).isStrictlyBetween(0, caseCount);
+    }
+
+    @Test
+    void refusesAnUnknownFieldOnlyInTheActionOfACommit() {
+        UnknownFieldSet unknownField = UnknownFieldSet.newBuilder()
+                .addField(999, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+                .build();
+        Request.Builder request = Request.newBuilder().setGroupId("group").setUnknownFields(unknownField);
+        Writes.Builder writes =
+                request.getCommitBuilder().setUnknownFields(unknownField).getWritesBuilder();
+        QueueMessage.Builder message = writes.addMessagesBuilder().addReceiverGroupIds("receiver");
+        assertThat(decodeCall(request).getRequest().getCommit().getWrites()).isEqualTo(writes.build());
+
+        message.setUnknownFields(unknownField);
+        assertThatThrownBy(() -> decodeCall(request))
+                .hasMessageContainingAll("INVALID_REQUEST", "field 999 of QueueMessage");
+        request.getCommitBuilder().setIsResend(true);
+        assertThatThrownBy(() -> decodeCall(request)).hasMessageContaining("UNAVAILABLE");
     }
 
     @Test

@@ -1,6 +1,8 @@
 package io.kopra.testkit.simulation;
 
 import com.google.common.base.Throwables;
+import io.kopra.core.model.SupportedVersions;
+import io.kopra.testkit.simulation.check.VersionChecker;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
 import io.kopra.testkit.simulation.cluster.Machine;
@@ -27,9 +29,14 @@ final class Simulation {
     private static final double LOSS_PROBABILITY =
             Double.parseDouble(System.getProperty("kopra.lossProbability", "0.2"));
 
+    /** The share of the runs that start with the previous cluster version, and upgrade. */
+    private static final double UPGRADE_PROBABILITY =
+            Double.parseDouble(System.getProperty("kopra.upgradeProbability", "0.1"));
+
     private final long seed;
     private final SeededRandom random;
     private final boolean injectsLosses;
+    private final boolean rollsUpgrade;
     private final Testbed testbed;
     private final SimulatedCluster cluster;
     private final FaultInjector faults;
@@ -39,8 +46,11 @@ final class Simulation {
         this.random = new SeededRandom(seed);
         ClusterSettings settings = ClusterSettings.drawSettings(random.splitRandom());
         this.injectsLosses = random.drawChance(LOSS_PROBABILITY);
+        this.rollsUpgrade = new SeededRandom(~seed).drawChance(UPGRADE_PROBABILITY);
         this.testbed = Testbed.createTestbed(
-                injectsLosses && random.drawChance(0.3) ? settings.createWithDisjointVoters() : settings, random);
+                injectsLosses && random.drawChance(0.3) ? settings.createWithDisjointVoters() : settings,
+                random,
+                rollsUpgrade ? new SupportedVersions(SupportedVersions.BUILD.getLowest()) : SupportedVersions.BUILD);
         this.cluster = testbed.cluster();
         this.faults = new FaultInjector(cluster, random.splitRandom());
     }
@@ -87,6 +97,9 @@ final class Simulation {
         if (injectsLosses) {
             faults.scheduleLosses(durationNanos);
         }
+        if (rollsUpgrade) {
+            faults.startUpgrade();
+        }
         cluster.getScheduler().runFor(durationNanos);
         workload.stopOperations();
         faults.endFaults();
@@ -104,6 +117,7 @@ final class Simulation {
         }
         observer.onNotice("convergence phase");
         liveness.checkConvergence(workload.getGroupIds());
+        VersionChecker.awaitOneVersion(cluster);
         observer.onNotice("audit phase");
         liveness.auditRows(workload.getGroupIds());
         Violation.requireTrue(

@@ -40,6 +40,7 @@ class SimulationTest {
                         assertThat(report.coverage().get(counter)).as(counter).isGreaterThan(SEED_COUNT));
         assertThat(report.coverage())
                 .containsKeys(
+                        "fault_rolling_upgrade",
                         "fault_forced_start",
                         "fault_majority_rollback",
                         "fault_shard_rollback",

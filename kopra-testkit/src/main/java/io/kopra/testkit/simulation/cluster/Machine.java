@@ -12,6 +12,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.HeapSyncWatermark;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.StoredMessages;
+import io.kopra.core.model.SupportedVersions;
 import io.kopra.core.node.Node;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
@@ -41,11 +42,16 @@ public final class Machine {
     private int stepsUntilInterruption;
     private boolean hasProcedures = true;
     private @Nullable Timing timing;
+    private SupportedVersions build;
+
+    /** Ends the downtime of a node that has refused the cluster's version. */
+    private @Nullable Runnable releaseRefusedBuild;
 
     Machine(SimulatedCluster cluster, String name, int site) {
         this.cluster = cluster;
         this.name = name;
         this.site = site;
+        this.build = cluster.getInitialBuild();
         this.hardware = new Hardware(cluster.getScheduler(), cluster.getRandom(), this::countStep);
         this.data = new MachineData(cluster, this);
     }
@@ -70,6 +76,30 @@ public final class Machine {
     /** Sets the timing of the processes that start from now on. */
     public void setTiming(Timing timing) {
         this.timing = timing;
+    }
+
+    public SupportedVersions getBuild() {
+        return build;
+    }
+
+    /** Restarts the node with {@code newBuild}. */
+    public void installBuild(SupportedVersions newBuild) {
+        killProcess().run();
+        build = newBuild;
+        if (releaseRefusedBuild != null) {
+            releaseRefusedBuild.run();
+            releaseRefusedBuild = null;
+        }
+    }
+
+    /** Returns whether the node has stopped because of its build, and waits for {@link #installBuild}. */
+    public boolean isBuildRefused() {
+        return releaseRefusedBuild != null;
+    }
+
+    void handleUnsupportedVersion(String reason) {
+        cluster.getObserver().onNotice("%s stops: %s".formatted(name, reason));
+        releaseRefusedBuild = killProcess();
     }
 
     Timing getTiming() {

@@ -12,6 +12,7 @@ import io.kopra.core.environment.RestartException;
 import io.kopra.core.environment.Workers;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.NodeSettings;
+import io.kopra.core.model.UnsupportedVersionException;
 import io.kopra.core.node.Node;
 import io.kopra.core.proto.Frame;
 import io.kopra.storage.DataDamageException;
@@ -69,8 +70,13 @@ final class NodeProcess implements Workers {
                 Machine.formatAddress(machine.getName()),
                 machine.getTiming(),
                 settings.capacity(),
-                settings.readPolicy());
+                settings.readPolicy(),
+                machine.getBuild());
         runTask(() -> {
+            // As DataDirectory does, before the storage is opened.
+            if (hardware.clusterVersion != 0) {
+                machine.getBuild().requireVersion(hardware.clusterVersion, "The disk");
+            }
             Environment environment = new Environment(
                     hardware.clock,
                     random.splitRandom(),
@@ -156,6 +162,8 @@ final class NodeProcess implements Workers {
         } catch (RestartException restart) {
             cluster.getObserver().onNotice("%s restarts: %s".formatted(machine, restart.getMessage()));
             machine.killProcess().run();
+        } catch (UnsupportedVersionException refusal) {
+            machine.handleUnsupportedVersion(String.valueOf(refusal.getMessage()));
         } catch (DataDamageException damage) {
             machine.getData().handleDataLoss(damage.toString());
         } catch (RuntimeException | InvariantViolationError failure) {

@@ -10,6 +10,7 @@ import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.SupportedVersions;
 import io.kopra.core.proto.Frame;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -23,6 +24,7 @@ public final class SimulatedCluster {
     private static final int START_TIMEOUT_LEASES = 10;
 
     private final ClusterSettings settings;
+    private final SupportedVersions initialBuild;
     private final SeededRandom random;
     private final Scheduler scheduler = new Scheduler();
     private final ObserverList observers = new ObserverList();
@@ -36,10 +38,18 @@ public final class SimulatedCluster {
     private long jobDelayNanos;
 
     public SimulatedCluster(ClusterSettings settings, SeededRandom random) {
+        this(settings, random, SupportedVersions.BUILD);
+    }
+
+    /** Each machine starts with {@code initialBuild}, whose highest version the cluster gets. */
+    public SimulatedCluster(ClusterSettings settings, SeededRandom random, SupportedVersions initialBuild) {
+        this.initialBuild = initialBuild;
         this.settings = settings;
         this.random = random;
         this.network = new SimulatedNetwork(settings, scheduler, random.splitRandom(), observers);
-        this.initialShardMap = settings.topology().createShardMap();
+        this.initialShardMap = settings.topology().createShardMap().toBuilder()
+                .setClusterVersion(initialBuild.highest())
+                .build();
         this.membership = new MembershipHistory(initialShardMap, lossTracker::recordLatestMap);
         for (Member member : initialShardMap.getMembersList()) {
             machinesByAddress.put(member.getAddress(), new Machine(this, member.getNodeName(), member.getSite()));
@@ -85,6 +95,10 @@ public final class SimulatedCluster {
 
     public ClusterSettings getSettings() {
         return settings;
+    }
+
+    public SupportedVersions getInitialBuild() {
+        return initialBuild;
     }
 
     public Scheduler getScheduler() {

@@ -59,6 +59,11 @@ public final class FaultInjector {
         new Operator(cluster).pollCluster();
     }
 
+    /** Changes the machines' builds, and may finalize the upgrade, until {@link #endFaults}. */
+    public void startUpgrade() {
+        UpgradeFaults.rollUpgrade(createFault("ROLLING_UPGRADE"));
+    }
+
     /** Stops, pauses, isolates or stalls the largest minority of the sites until {@link #endFaults}, and returns it. */
     public List<Integer> failMinority() {
         ClusterSettings.Topology topology = cluster.getSettings().topology();

@@ -128,7 +128,11 @@ with "Change reset tokens at select-map, ..." applied directly to 830ac85a. The 
 |---|---|---|
 | 720349 | `membership convergence` | A group's current rows were lost; see below |
 | 720768 | `retention` | The checker. A rolled-back map has a higher version and an older record of the shard, which ended the exemption of a site that was still backfilling. The shard itself had lost one disk. The seed passes with only that change to `ShardEpochs` |
-| 722884 | `change list`: member 3 is not told of position 13 of g2 | |
+| 722884 | `change list`: member 3 is not told of position 13 of g2 |
+
+722884 was an error of the checker. The reader had synced that position, and the leader reported it. A rollback then erased it, and a paused grantor handled the accept, the report and the
+reader's old lease request afterwards. The reply names the erased run, so the restarted reader drops it. The checker forgave this only if the grantor had synced before the reader's stop. It now also
+forgives an accept that the reader has synced itself, and the seed ends with no violation. |
 
 ### Lost rows with an intact majority
 

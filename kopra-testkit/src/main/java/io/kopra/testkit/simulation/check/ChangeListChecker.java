@@ -8,6 +8,7 @@ import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.AcceptedEntries;
+import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.LeaseReply;
 import io.kopra.core.proto.LogId;
@@ -16,9 +17,11 @@ import io.kopra.core.wire.AttachedMaps;
 import io.kopra.testkit.simulation.cluster.Violation;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -34,7 +37,10 @@ final class ChangeListChecker {
     private record AcceptId(String groupId, LogId mark) {}
 
     /** An accept in the grantor's WAL batch {@code sequence}, and the latest epoch of its shard at that time. */
-    private record DurableAccept(AcceptId id, long sequence, long epoch) {}
+    private record DurableAccept(AcceptId id, List<Entry> entries, long sequence, long epoch) {}
+
+    /** The entries tell apart the accepts of a ballot that a rolled-back leader has used twice. */
+    private record HolderAccept(int holderId, AcceptId id, List<Entry> entries) {}
 
     private record HolderGroup(int holderId, String groupId) {}
 
@@ -51,6 +57,9 @@ final class ChangeListChecker {
     private final Function<String, Shard> getLatestRecord;
     private final HeldAccepts heldAccepts;
     private final Map<Integer, Grantor> grantorsByMemberId = new HashMap<>();
+
+    /** A delayed notice may report one of these as held after a rollback has erased it. The start-up check covers that loss. */
+    private final Set<HolderAccept> syncedAccepts = new HashSet<>();
 
     /** {@code getLatestRecord} returns the record of a group's shard. */
     ChangeListChecker(Function<String, Shard> getLatestRecord, HeldAccepts heldAccepts) {
@@ -75,6 +84,7 @@ final class ChangeListChecker {
         AcceptId id = new AcceptId(
                 groupId,
                 Ballots.createMark(accepted.getBallot(), accepted.getFirstPosition() + accepted.getEntriesCount() - 1));
+        syncedAccepts.add(new HolderAccept(memberId, id, accepted.getEntriesList()));
         Shard record = getLatestRecord.apply(groupId);
         if (ShardRecords.countVoters(record, voterId -> voterId == memberId) == 0) {
             return; // The accept is of an earlier epoch, and the member's grants do not count in this one.
@@ -84,7 +94,7 @@ final class ChangeListChecker {
             if (holderId != memberId) {
                 grantor.unpassedAcceptsByHolderId
                         .computeIfAbsent(holderId, _ -> new ArrayList<>())
-                        .add(new DurableAccept(id, sequence, record.getEpoch()));
+                        .add(new DurableAccept(id, accepted.getEntriesList(), sequence, record.getEpoch()));
             }
         }
     }
@@ -118,6 +128,7 @@ final class ChangeListChecker {
                             || accept.epoch > frame.getShardMapVersion()
                             || isEitherMemberReplaced(frame, grantor.sentMap, groupId)
                             || Ballots.selectHigherMark(listed, mark).equals(listed)
+                            || syncedAccepts.contains(new HolderAccept(holderId, accept.id, accept.entries))
                             || heldAccepts.isHeld(holderId, groupId, mark),
                     "change list",
                     "Member %d sends reader_cursor=%d to member %d, which lacks position %d of %s in batch %d and has"

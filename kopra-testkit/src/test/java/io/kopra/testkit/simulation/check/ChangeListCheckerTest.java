@@ -91,6 +91,37 @@ class ChangeListCheckerTest {
         assertViolates("change list", () -> checkReply(1));
     }
 
+    @Test
+    void acceptsReplyThatOmitsAnAcceptWhichTheHolderSyncedBeforeItsRollback() {
+        recordAcceptAroundHolderRollback(Entry.getDefaultInstance());
+
+        assertThatCode(() -> checkReply(1)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void rejectsReplyIfTheHolderSyncedOtherEntriesInTheSameBallot() {
+        recordAcceptAroundHolderRollback(
+                Entry.newBuilder().setPreviousHistoryId(7).build());
+
+        assertViolates("change list", () -> checkReply(1));
+    }
+
+    /** The holder syncs {@code holderEntry} and stops. The grantor then syncs the default entry at that position. */
+    private void recordAcceptAroundHolderRollback(Entry holderEntry) {
+        AcceptedEntries accepted = AcceptedEntries.newBuilder()
+                .setBallot(Ballot.newBuilder().setRound(1).setSite(LEADER_SITE))
+                .setFirstPosition(1)
+                .addEntries(Entry.getDefaultInstance())
+                .build();
+        checker.recordDurableAccept(
+                HOLDER_ID,
+                SEQUENCE,
+                GROUP_ID,
+                accepted.toBuilder().setEntries(0, holderEntry).build());
+        checker.recordStop(HOLDER_ID);
+        checker.recordDurableAccept(GRANTOR_ID, SEQUENCE, GROUP_ID, accepted);
+    }
+
     private void attachMap(int replacedSite) {
         ShardMap shardMap = ShardMap.newBuilder()
                 .setVersion(2)

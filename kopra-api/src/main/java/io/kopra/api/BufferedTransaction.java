@@ -1,5 +1,8 @@
 package io.kopra.api;
 
+import io.kopra.api.proto.TimerChange;
+import io.kopra.api.proto.Timer;
+import java.time.Instant;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ErrorCode;
@@ -22,6 +25,7 @@ public final class BufferedTransaction implements Transaction {
     private final ScanCache scanCache;
     private final RowReader rows;
     private final List<QueueMessage> messages = new ArrayList<>();
+    private final TimerBuffer timers;
     private long messageBytes;
     private long messageFieldCount;
     private long receiverCount;
@@ -32,8 +36,14 @@ public final class BufferedTransaction implements Transaction {
         this(groupId, () -> new ReadVersion(position, HistoryIds.NONE, 0), base);
     }
 
-    /** {@code version} is a supplier because the first read of a remote reader determines it. */
+    /** For a group that has no timers. */
     public BufferedTransaction(String groupId, Supplier<ReadVersion> version, RowReader base) {
+        this(groupId, version, base, TimerReader.NO_TIMERS);
+    }
+
+    /** {@code version} is a supplier because the first read of a remote reader determines it. */
+    public BufferedTransaction(String groupId, Supplier<ReadVersion> version, RowReader base, TimerReader baseTimers) {
+        this.timers = new TimerBuffer(baseTimers);
         this.groupId = groupId;
         this.version = version;
         this.scanCache = new ScanCache(base, buffer);
@@ -117,8 +127,37 @@ public final class BufferedTransaction implements Transaction {
         checkTotals();
     }
 
+    @Override
+    public @Nullable Timer getTimer(Key timerKey) {
+        runValidation(() -> RequestValidator.validateTimerKey(timerKey.bytes()));
+        return timers.getTimer(timerKey.bytes());
+    }
+
+    @Override
+    public void scheduleMessage(Key timerKey, Instant dueTime, QueueMessage message) {
+        applyTimerChange(TimerChanges.createSchedule(timerKey, dueTime, message));
+    }
+
+    @Override
+    public boolean cancelCall(Key timerKey) {
+        return applyTimerChange(TimerChanges.createCancel(timerKey));
+    }
+
+    @Override
+    public boolean resumeCall(Key timerKey) {
+        return applyTimerChange(TimerChanges.createResume(timerKey));
+    }
+
+    /** Returns whether {@code change} has an effect. */
+    public boolean applyTimerChange(TimerChange change) {
+        runValidation(() -> RequestValidator.validateTimerChange(change));
+        boolean isChanged = timers.applyChange(change);
+        checkTotals();
+        return isChanged;
+    }
+
     public boolean hasWrites() {
-        return !buffer.isEmpty() || !messages.isEmpty();
+        return !buffer.isEmpty() || !messages.isEmpty() || !timers.getChanges().isEmpty();
     }
 
     /** Returns roughly what the net writes take on the heap, if they share no value. */
@@ -126,7 +165,9 @@ public final class BufferedTransaction implements Transaction {
         return buffer.getByteCount()
                 + (long) Limits.ROW_OVERHEAD_BYTES * buffer.getMutationCount()
                 + messageBytes
-                + EncodedFields.HEAP_BYTES_PER_FIELD * messageFieldCount;
+                + timers.getByteCount()
+                + 2L * Limits.ROW_OVERHEAD_BYTES * timers.getChanges().size()
+                + EncodedFields.HEAP_BYTES_PER_FIELD * (messageFieldCount + timers.getFieldCount());
     }
 
     /** Returns the net writes. Throws if an argument or their totals were past a limit, also if the caller caught that before. */
@@ -138,6 +179,7 @@ public final class BufferedTransaction implements Transaction {
         return Writes.newBuilder()
                 .addAllMutations(buffer.getMutations())
                 .addAllMessages(messages)
+                .addAllTimerChanges(timers.getChanges())
                 .build();
     }
 
@@ -153,7 +195,7 @@ public final class BufferedTransaction implements Transaction {
     }
 
     private void checkTotals() {
-        Limits.checkLimit("The field count of the queued conditional writes", messageFieldCount, Limits.MAX_FIELDS);
-        RequestValidator.checkTotals(buffer.getMutationCount(), receiverCount, buffer.getByteCount() + messageBytes);
+        Limits.checkLimit("The field count of the queued conditional writes", messageFieldCount + timers.getFieldCount(), Limits.MAX_FIELDS);
+        RequestValidator.checkTotals(buffer.getMutationCount(), receiverCount + timers.getMessageCount(), buffer.getByteCount() + messageBytes + timers.getByteCount());
     }
 }

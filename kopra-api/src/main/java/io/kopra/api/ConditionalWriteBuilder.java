@@ -1,5 +1,6 @@
 package io.kopra.api;
 
+import io.kopra.api.proto.TimerChange;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Add;
 import io.kopra.api.proto.Condition;
@@ -80,6 +81,11 @@ public final class ConditionalWriteBuilder {
 
     public ConditionalWriteBuilder enqueueMessage(QueueMessage message) {
         return addStep(Step.newBuilder().setEnqueue(message));
+    }
+
+    /** Adds one of {@link TimerChanges}. The result's {@code is_timer_changed} tells whether it had an effect. */
+    public ConditionalWriteBuilder changeTimer(TimerChange change) {
+        return addStep(Step.newBuilder().setTimerChange(change));
     }
 
     public ConditionalWrite build() {

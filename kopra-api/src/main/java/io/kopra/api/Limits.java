@@ -1,5 +1,6 @@
 package io.kopra.api;
 
+import java.time.Instant;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import java.time.Duration;
@@ -10,7 +11,7 @@ public final class Limits {
     public static final int MAX_KEY_BYTES = 4 << 10;
     public static final int MAX_VALUE_BYTES = 1 << 20;
 
-    /** The sum of a transaction's keys, values, range bounds and encoded messages. */
+    /** The sum of a transaction's keys, values, range bounds, encoded messages and timer changes. */
     public static final int MAX_TRANSACTION_BYTES = 16 << 20;
 
     public static final int MAX_MUTATIONS = 100_000;
@@ -18,13 +19,21 @@ public final class Limits {
     /** The Protobuf fields of a request, or of a procedure's conditional writes: ten for each of the most mutations. */
     public static final int MAX_FIELDS = 10 * MAX_MUTATIONS;
 
-    /** A message counts once for each receiver. */
+    /** A message counts once for each receiver, and so does a scheduled one. Any other change of a timer counts once. */
     public static final int MAX_MESSAGES = 10_000;
 
     /** The nesting depth of messages whose conditional writes enqueue further messages. */
     public static final int MAX_MESSAGE_DEPTH = 8;
 
     public static final int MAX_PROCEDURE_NAME_BYTES = 256;
+
+    public static final int MAX_TIMER_KEY_BYTES = 1 << 10;
+
+    /** The encoded message of a timer. */
+    public static final int MAX_TIMER_MESSAGE_BYTES = 256 << 10;
+
+    /** The last millisecond of the year 9999. */
+    public static final Instant MAX_DUE_TIME = Instant.ofEpochMilli(253_402_300_799_999L);
 
     /** The return value of a procedure. */
     public static final int MAX_RESULT_BYTES = 1 << 20;

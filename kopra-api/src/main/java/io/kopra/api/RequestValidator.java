@@ -1,5 +1,7 @@
 package io.kopra.api;
 
+import io.kopra.api.proto.TimerChange;
+import io.kopra.api.proto.Timer;
 import static io.kopra.api.Limits.checkLimit;
 
 import com.google.protobuf.ByteString;
@@ -103,6 +105,38 @@ public final class RequestValidator {
         validateNestedMessage(message, 1);
     }
 
+    public static void validateTimerKey(ByteString timerKey) {
+        checkLimit("Timer key size in bytes", timerKey.size(), Limits.MAX_TIMER_KEY_BYTES);
+    }
+
+    public static void validateTimerChange(TimerChange change) {
+        validateNestedTimerChange(change, 1);
+    }
+
+    public static void validateTimer(Timer timer) {
+        validateNestedTimer(timer, 1);
+    }
+
+    private static void validateNestedTimerChange(TimerChange change, int depth) {
+        if (change.hasSchedule()) {
+            validateNestedTimer(change.getSchedule(), depth);
+        } else {
+            validateTimerKey(TimerChanges.getKey(change));
+        }
+    }
+
+    private static void validateNestedTimer(Timer timer, int depth) {
+        validateTimerKey(timer.getKey());
+        if (timer.getDueMillis() <= 0 || timer.getDueMillis() > Limits.MAX_DUE_TIME.toEpochMilli()) {
+            throw TimerChanges.createDueTimeException("due_millis=" + Long.toUnsignedString(timer.getDueMillis()));
+        }
+        if (timer.getIsSuspended()) {
+            throw createInvalidException("A scheduled timer must not have is_suspended");
+        }
+        checkLimit("Timer message size in bytes", timer.getMessage().getSerializedSize(), Limits.MAX_TIMER_MESSAGE_BYTES);
+        validateMessageContent(timer.getMessage(), depth);
+    }
+
     public static void checkTotals(long mutationCount, long receiverCount, long byteCount) {
         checkLimit("Mutation count", mutationCount, Limits.MAX_MUTATIONS);
         checkLimit("Message count", receiverCount, Limits.MAX_MESSAGES);
@@ -127,6 +161,8 @@ public final class RequestValidator {
                 case SCAN -> validateRange(query.getScan().getRange());
                 case SCAN_DEAD_LETTERS ->
                     validateRange(query.getScanDeadLetters().getRange());
+                case GET_TIMER -> validateTimerKey(query.getGetTimer());
+                case SCAN_TIMERS -> validateRange(query.getScanTimers().getRange());
                 case EXPORT_GROUP -> checkLimit("Query count of an export", read.getQueriesCount(), 1);
                 case KIND_NOT_SET -> throw createInvalidException("Query has no kind");
             }
@@ -170,6 +206,10 @@ public final class RequestValidator {
     /** An exported chunk ends with the message that reaches the limit of one transaction, so it may have nearly twice that. */
     public static void validateRestoreChunk(RestoreChunk chunk) {
         validateRows(chunk.getRowsList());
+        validateRows(chunk.getTimerRowsList());
+        if (chunk.getIsDeleted() && chunk.getTimerRowsCount() > 0) {
+            throw createInvalidException("A chunk with is_deleted has timer_rows");
+        }
         checkLimit("Transaction row count", chunk.getTransactionRowsCount(), Limits.MAX_MUTATIONS);
         for (Row row : chunk.getTransactionRowsList()) {
             checkLimit("Transaction row size in bytes", row.getValue().size(), Limits.MAX_TRANSACTION_RECORD_BYTES);
@@ -196,6 +236,11 @@ public final class RequestValidator {
             byteCount += message.getSerializedSize();
             receiverCount += message.getReceiverGroupIdsCount();
         }
+        for (TimerChange change : writes.getTimerChangesList()) {
+            validateTimerChange(change);
+            byteCount += change.getSerializedSize();
+            receiverCount += TimerChanges.countMessages(change);
+        }
         checkTotals(writes.getMutationsCount(), receiverCount, byteCount);
     }
 
@@ -205,11 +250,15 @@ public final class RequestValidator {
     }
 
     private static void validateNestedMessage(QueueMessage message, int depth) {
-        checkLimit("Message nesting depth", depth, Limits.MAX_MESSAGE_DEPTH);
-        List<String> receivers = message.getReceiverGroupIdsList();
-        if (receivers.isEmpty()) {
+        if (message.getReceiverGroupIdsCount() == 0) {
             throw createInvalidException("Message has no receiver");
         }
+        validateMessageContent(message, depth);
+    }
+
+    private static void validateMessageContent(QueueMessage message, int depth) {
+        checkLimit("Message nesting depth", depth, Limits.MAX_MESSAGE_DEPTH);
+        List<String> receivers = message.getReceiverGroupIdsList();
         checkLimit("Message count", receivers.size(), Limits.MAX_MESSAGES);
         receivers.forEach(RequestValidator::validateGroupId);
         if (receivers.size() > 1 && new HashSet<>(receivers).size() < receivers.size()) {
@@ -263,6 +312,12 @@ public final class RequestValidator {
                     validateNestedMessage(step.getEnqueue(), depth + 1);
                     byteCount += step.getEnqueue().getSerializedSize();
                     receiverCount += step.getEnqueue().getReceiverGroupIdsCount();
+                    messageCount++;
+                }
+                case TIMER_CHANGE -> {
+                    validateNestedTimerChange(step.getTimerChange(), depth + 1);
+                    byteCount += step.getTimerChange().getSerializedSize();
+                    receiverCount += TimerChanges.countMessages(step.getTimerChange());
                     messageCount++;
                 }
                 case KIND_NOT_SET -> throw createInvalidException("Step has no kind");

@@ -1,5 +1,7 @@
 package io.kopra.api;
 
+import io.kopra.api.proto.ConditionalWrite;
+import java.time.Instant;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.QueueMessage;
@@ -24,6 +26,47 @@ public interface Transaction extends ReadTransaction {
         message.getProcedureCallBuilder().setName(procedureName).setArgument(argument);
         enqueueMessage(message.build());
     }
+
+    /**
+     * Sets a timer that queues {@code message} at {@code dueTime}, with this caller's permissions. It replaces any timer with
+     * the same key. A message without a receiver goes to this group. Timers and rows have separate keys.
+     */
+    void scheduleMessage(Key timerKey, Instant dueTime, QueueMessage message);
+
+    /** Sets a timer that calls a procedure on this group, exactly once and not before {@code dueTime}. */
+    default void scheduleCall(Key timerKey, Instant dueTime, String procedureName, ByteString argument) {
+        QueueMessage.Builder message = QueueMessage.newBuilder();
+        message.getProcedureCallBuilder().setName(procedureName).setArgument(argument);
+        scheduleMessage(timerKey, dueTime, message.build());
+    }
+
+    /** Sets a timer in this group that calls a procedure on another one. */
+    default void scheduleCall(
+            Key timerKey, Instant dueTime, String receiverGroupId, String procedureName, ByteString argument) {
+        QueueMessage.Builder message = QueueMessage.newBuilder().addReceiverGroupIds(receiverGroupId);
+        message.getProcedureCallBuilder().setName(procedureName).setArgument(argument);
+        scheduleMessage(timerKey, dueTime, message.build());
+    }
+
+    /** Sets a timer that applies {@code write} to this group. */
+    default void scheduleWrite(Key timerKey, Instant dueTime, ConditionalWrite write) {
+        scheduleMessage(
+                timerKey,
+                dueTime,
+                QueueMessage.newBuilder().setConditionalWrite(write).build());
+    }
+
+    /**
+     * Removes a timer. Returns true if that prevents its call, once this transaction commits. Returns false if there is no
+     * such timer. It may then have fired, and its call may still be on its way.
+     */
+    boolean cancelCall(Key timerKey);
+
+    /**
+     * Makes a timer pending that the restore of this group has suspended, and returns false if there is none. Its call may
+     * already have run before the restore.
+     */
+    boolean resumeCall(Key timerKey);
 
     /** Writes a counter: see {@link Counters}. */
     default void putLong(Key key, long value) {

@@ -1,5 +1,6 @@
 package io.kopra.cli;
 
+import io.kopra.cli.command.TimerCommand;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.kopra.cli.command.BackupCommand;
 import io.kopra.cli.command.BenchCommand;
@@ -63,6 +64,7 @@ public final class Main {
             WatchCommand.class,
             CallCommand.class,
             ProcedureCommand.class,
+            TimerCommand.class,
             GroupCommand.class,
             DeadLetterCommand.class,
             JobCommand.class,

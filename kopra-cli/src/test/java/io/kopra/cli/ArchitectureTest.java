@@ -88,6 +88,7 @@ class ArchitectureTest {
                 "read",
                 "write",
                 "watch",
+                "timer",
                 "fork",
                 "scrub",
                 "erasure",

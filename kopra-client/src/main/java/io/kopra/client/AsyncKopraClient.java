@@ -1,5 +1,6 @@
 package io.kopra.client;
 
+import io.kopra.api.proto.KeyRange;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
@@ -201,6 +202,13 @@ public final class AsyncKopraClient implements AutoCloseable {
     public CompletableFuture<CommitOutcome> deleteGroup(String groupId, Duration timeout) {
         return submitCommit(
                 groupId, CommitRequest.newBuilder().setDeleteGroup(DeleteGroup.getDefaultInstance()), timeout);
+    }
+
+    /** Lists one page of the group's pending and suspended timers whose keys are in {@code range}. */
+    public CompletableFuture<TimerPage> listTimers(String groupId, KeyRange range, Duration timeout) {
+        Query query = Query.newBuilder().setScanTimers(Scan.newBuilder().setRange(range)).build();
+        return executeQuery(groupId, query, ReadMode.CURRENT, timeout)
+                .thenApply(response -> TimerPage.parsePage(response.getResults(0)));
     }
 
     /** Lists one page of the group's dead letters. {@code afterId} is the last id of the previous page, or empty. */

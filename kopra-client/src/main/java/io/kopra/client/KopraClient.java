@@ -1,5 +1,6 @@
 package io.kopra.client;
 
+import io.kopra.api.proto.KeyRange;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.KopraException;
@@ -162,6 +163,10 @@ public final class KopraClient implements AutoCloseable {
 
     public CommitOutcome deleteGroup(String groupId, Duration timeout) {
         return awaitResult(() -> asyncClient.deleteGroup(groupId, timeout));
+    }
+
+    public TimerPage listTimers(String groupId, KeyRange range, Duration timeout) {
+        return awaitResult(() -> asyncClient.listTimers(groupId, range, timeout));
     }
 
     public DeadLetterPage listDeadLetters(String groupId, ByteString afterId, Duration timeout) {

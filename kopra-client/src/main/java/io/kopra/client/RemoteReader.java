@@ -1,5 +1,8 @@
 package io.kopra.client;
 
+import io.kopra.api.TimerReader;
+import io.kopra.api.TimerChanges;
+import io.kopra.api.proto.Timer;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
@@ -20,7 +23,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a group from the cluster at one position, which its first read determines. */
-final class RemoteReader implements RowReader {
+final class RemoteReader implements RowReader, TimerReader {
     /** Bounds what a request adds to its read: the group id and a few numbers. */
     private static final int MAX_ENVELOPE_BYTES = 4 << 10;
 
@@ -81,6 +84,12 @@ final class RemoteReader implements RowReader {
     @Override
     public QueryResult scanRows(Scan scan) {
         return readResults(List.of(Requests.createScanQuery(scan))).get(0);
+    }
+
+    @Override
+    public @Nullable Timer getTimer(ByteString timerKey) {
+        return TimerChanges.extractTimer(
+                readResults(List.of(Query.newBuilder().setGetTimer(timerKey).build())).get(0));
     }
 
     private List<QueryResult> readResults(List<Query> queries) {

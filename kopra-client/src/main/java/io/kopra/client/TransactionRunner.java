@@ -72,7 +72,7 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
                 mode.createRequestBuilder().setCreatesPin(true).build(),
                 read -> executeRead(read, Deadline.startTimeout(readTimeout)));
         try {
-            return function.apply(new BufferedTransaction(groupId, reader::getVersion, reader));
+            return function.apply(new BufferedTransaction(groupId, reader::getVersion, reader, reader));
         } finally {
             ReadRequest release = reader.createPinRelease();
             if (release != null) {
@@ -86,7 +86,7 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
             Deadline deadline, Function<Transaction, ? extends @Nullable T> function, long turnId, boolean isRerun) {
         long startNanos = System.nanoTime();
         RemoteReader reader = new RemoteReader(ReadRequest.getDefaultInstance(), read -> executeRead(read, deadline));
-        BufferedTransaction transaction = new BufferedTransaction(groupId, reader::getVersion, reader);
+        BufferedTransaction transaction = new BufferedTransaction(groupId, reader::getVersion, reader, reader);
         T value = null;
         Writes writes = Writes.getDefaultInstance();
         try {

@@ -58,7 +58,7 @@ public final class ChunkListWriter {
                         ByteString.copyFrom(Hashing.sha256().hashBytes(encoded).asBytes(), 0, DIGEST_BYTES))
                 .setSizeBytes(encoded.length)
                 .setRowCount(chunk.getRowsCount())
-                .setTransactionRowCount(chunk.getTransactionRowsCount())
+                .setTransactionRowCount(chunk.getTransactionRowsCount() + chunk.getTimerRowsCount())
                 .setHasMessages(chunk.getMessagesCount() > 0);
         fingerprint.ifPresent(listed::setFingerprint);
         ChunkExtent baseExtent = baseExtentsByDigest.get(listed.getDigest());

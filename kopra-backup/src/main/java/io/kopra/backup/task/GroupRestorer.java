@@ -76,7 +76,7 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
     public static RestoreChunk.Builder createRequest(
             RestoreChunk template, GroupChunk chunk, Map<String, List<DeliveryMark>> receiverMarks) {
         RestoreChunk.Builder request =
-                template.toBuilder().addAllRows(chunk.getRowsList()).setIsDeleted(chunk.getIsDeleted());
+                template.toBuilder().addAllRows(chunk.getRowsList()).addAllTimerRows(chunk.getTimerRowsList()).setIsDeleted(chunk.getIsDeleted());
         chunk.getTransactionRowsList().forEach(row -> request.addTransactionRows(shortenRecord(row)));
         if (chunk.hasStoredState()) {
             request.setStoredState(chunk.getStoredState());

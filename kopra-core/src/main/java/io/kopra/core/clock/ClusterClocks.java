@@ -27,6 +27,7 @@ public final class ClusterClocks {
     private final Messenger messenger;
     private final int incarnation;
     private final Map<Integer, MemberClock> clocksByMemberId = new HashMap<>();
+    private final WallClocks wallClocks;
     private long nextProbeNanos;
     private boolean isProbeScheduled;
 
@@ -35,6 +36,11 @@ public final class ClusterClocks {
         this.topology = topology;
         this.messenger = messenger;
         this.incarnation = incarnation;
+        wallClocks = new WallClocks(runtime, topology);
+    }
+
+    public WallClocks getWallClocks() {
+        return wallClocks;
     }
 
     /** Returns this node's lease time. */
@@ -88,16 +94,18 @@ public final class ClusterClocks {
     }
 
     public void handleProbe(Peer peer, ClockProbe probe) {
+        ClockProbe.Builder reply = probe.toBuilder().setWallMillis(runtime.environment().clock().getWallMillis());
         messenger.sendToMember(
                 peer.getMemberId(),
                 Lane.CONTROL,
-                NodeMessage.newBuilder().setClockProbeReply(probe).build());
+                NodeMessage.newBuilder().setClockProbeReply(reply).build());
     }
 
     public void handleProbeReply(Frame frame, ClockProbe probe) {
         PeerClock clock = getClock(frame.getSenderMemberId()).peerClock;
         if (probe.getIncarnation() == incarnation && clock.isFromLatestRun(frame)) {
             clock.recordProbeReply(probe.getSentNanos());
+            wallClocks.recordSample(frame.getSenderMemberId(), probe.getWallMillis(), probe.getSentNanos());
         }
     }
 
@@ -135,6 +143,7 @@ public final class ClusterClocks {
     /** Forgets the members that are no longer in the shard map. */
     public void removeFormerMembers() {
         clocksByMemberId.keySet().removeIf(memberId -> topology.findMember(memberId) == null);
+        wallClocks.removeFormerMembers();
     }
 
     /** Forgets the member's clock, so that a run with a lower incarnation can be followed. */

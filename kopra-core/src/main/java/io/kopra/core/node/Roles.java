@@ -1,5 +1,6 @@
 package io.kopra.core.node;
 
+import io.kopra.core.timer.TimerScheduler;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.Response;
@@ -125,6 +126,7 @@ final class Roles {
     final DeadLetterCounts deadLetters;
     final ErasureSweeper erasureSweeper;
     final OutboxDispatcher outboxes;
+    final TimerScheduler timerScheduler;
 
     private final BeforeImageCollector beforeImageCollector;
     private final LegacyErasureMigration legacyErasureMigration;
@@ -339,6 +341,8 @@ final class Roles {
                 new NodeOutboxHost(runtime, localVoter, replicas, this::submitCall),
                 runtime.settings().capacity().maxBufferedBytes() / 2,
                 OutboxDispatcher.DEFAULT_MAX_STREAM_COUNT);
+        timerScheduler = new TimerScheduler(runtime, localVoter, replicas, leaderChoice, clocks, this::submitCall);
+        recovered.dirtyReplicas().forEach(timerScheduler::handleChangedReplica);
         writes = new WritePipeline(
                 runtime,
                 topology,
@@ -465,6 +469,7 @@ final class Roles {
             rowFetcher.dropPartialRows(replica);
         }
         advanceOutbox(replica);
+        timerScheduler.handleChangedReplica(replica);
         watches.advanceWatches(replica);
         deadLetters.updateCount(replica);
         valueIndexer.advanceIndex(replica);
@@ -522,6 +527,7 @@ final class Roles {
         overdueCheck.runDueChecks();
         liveLatency.sampleWrites(localVoter.topology(), runtime.events(), runtime.getNowNanos());
         backgroundRepair.resumeWork();
+        timerScheduler.runTick(liveLatency::pollPressure);
         forkResolver.runTick();
         overwrittenEntries.runTick();
         rejectedRows.runTick();

@@ -59,6 +59,8 @@ public final class Replica {
     // Derived from the fields below, so that most messages touch no other object of the group.
     private int workKinds;
     private int earlierWorkKinds;
+    private long timerPrefix;
+    private boolean hasUnreportedTimerChange;
     private Placement placement = Placement.getDefaultInstance();
     private Placement latestPlacement = placement;
 
@@ -109,6 +111,7 @@ public final class Replica {
     long storedValidEnd;
     StoredEntries storedEntries = StoredEntries.NO_RUNS;
     int storedWorkKinds;
+    long storedTimerPrefix;
     boolean isStoredUndecided;
 
     // Maintained by ReplicaCache.
@@ -555,6 +558,28 @@ public final class Replica {
         return kind.isIn(workKinds | earlierWorkKinds);
     }
 
+    /** Returns the prefix of the key that this replica should have in the {@link TimerIndex}. */
+    public long getTimerPrefix() {
+        return timerPrefix;
+    }
+
+    public long getStoredTimerPrefix() {
+        return storedTimerPrefix;
+    }
+
+    /** Returns whether {@link #getTimerPrefix} has changed since the previous call, or since this object was created. */
+    public boolean pollTimerChange() {
+        boolean isChanged = hasUnreportedTimerChange;
+        hasUnreportedTimerChange = false;
+        return isChanged;
+    }
+
+    private void updateTimerPrefix() {
+        long prefix = hasRows && state.hasTimers() ? TimerIndex.computePrefix(state) : TimerIndex.NO_PREFIX;
+        hasUnreportedTimerChange |= prefix != timerPrefix;
+        timerPrefix = prefix;
+    }
+
     private int computeWorkKinds() {
         int kinds = hasRows && state.getOutboxMessageCount() > 0 ? WorkKind.OUTBOX.getMask() : 0;
         kinds |= isBackfilling ? WorkKind.BACKFILL.getMask() : 0;
@@ -669,6 +694,7 @@ public final class Replica {
         isBackfilling = isBackfilling && !hasRows && (needsRows() || isChangingRowSites());
         earlierWorkKinds |= workKinds;
         workKinds = computeWorkKinds();
+        updateTimerPrefix();
     }
 
     void setState(GroupState newState) {

@@ -1,5 +1,8 @@
 package io.kopra.core.replica;
 
+import io.kopra.core.environment.Table;
+import io.kopra.core.environment.StoreWrite;
+import java.util.function.ObjLongConsumer;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Shards;
 import io.kopra.core.cluster.Topology;
@@ -359,6 +362,16 @@ public final class ReplicaCache {
     /** See {@link ReplicaWriter#pollIndexedKinds}. */
     public int pollIndexedKinds() {
         return writer.pollIndexedKinds();
+    }
+
+    /** See {@link ReplicaWriter#timerIndexListener}. */
+    public void setTimerIndexListener(ObjLongConsumer<Replica> listener) {
+        writer.timerIndexListener = listener;
+    }
+
+    /** Deletes a key of the {@link TimerIndex} that its group's replica does not have. */
+    public void deleteTimerKey(ByteString key) {
+        batches.addWrite(new StoreWrite.Delete(Table.METADATA, key));
     }
 
     /** See {@link ReplicaWriter#storeAllReplicas}. */

@@ -57,6 +57,8 @@ public final class ReplicaCodec {
         replica.historyOffset = header.getHistoryOffset();
         replica.storedEntries = StoredEntries.fromHeader(header);
         replica.finishChange();
+        // The stored key already covers these timers.
+        replica.pollTimerChange();
         recordStored(replica);
         return replica;
     }
@@ -79,6 +81,9 @@ public final class ReplicaCodec {
                     replica.isStoredUndecided
                             ? new StoreWrite.Delete(Table.METADATA, key)
                             : new StoreWrite.Put(Table.METADATA, key, ByteString.EMPTY));
+        }
+        if (replica.getTimerPrefix() != replica.storedTimerPrefix) {
+            TimerIndex.updateKey(replica, writes);
         }
         int workKinds = replica.getWorkKinds();
         if (workKinds != replica.storedWorkKinds) {
@@ -165,6 +170,7 @@ public final class ReplicaCodec {
         replica.storedValidEnd = replica.lastPosition;
         replica.storedWorkKinds = replica.getWorkKinds();
         replica.isStoredUndecided = isUndecided(replica);
+        replica.storedTimerPrefix = replica.getTimerPrefix();
     }
 
     private static boolean isUndecided(Replica replica) {

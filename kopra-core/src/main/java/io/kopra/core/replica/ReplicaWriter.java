@@ -1,5 +1,6 @@
 package io.kopra.core.replica;
 
+import java.util.function.ObjLongConsumer;
 import com.google.protobuf.ByteString;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
@@ -23,6 +24,9 @@ final class ReplicaWriter {
 
     /** The mask of the kinds that have gained a key in the store's work index since {@link #pollIndexedKinds}. */
     private int indexedKinds;
+
+    /** Gets a replica and its prefix when the store has a new key of it in the {@link TimerIndex}. */
+    ObjLongConsumer<Replica> timerIndexListener = (_, _) -> {};
 
     ReplicaWriter(NodeRuntime runtime, BatchWriter batches, HeaderCache headers, InterleavedRuns interleavedRuns) {
         this.runtime = runtime;
@@ -104,6 +108,10 @@ final class ReplicaWriter {
         int addedKinds = replica.getWorkKinds() & ~replica.storedWorkKinds;
         if (addedKinds != 0) {
             batches.runAfterWrite(() -> indexedKinds |= addedKinds);
+        }
+        long timerPrefix = replica.getTimerPrefix();
+        if (timerPrefix != replica.storedTimerPrefix && timerPrefix != TimerIndex.NO_PREFIX) {
+            batches.runAfterWrite(() -> timerIndexListener.accept(replica, timerPrefix));
         }
         ReplicaCodec.storeLog(replica, interleavedRuns, batches.getOpenWrites());
         batches.addWrite(new StoreWrite.Put(Table.HEADERS, replica.getGroupKey(), cacheHeader(replica)));

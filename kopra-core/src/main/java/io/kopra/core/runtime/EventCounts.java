@@ -26,6 +26,8 @@ public final class EventCounts {
         TIMED_WRITES,
         LATE_WRITES,
         TURNS,
+        /** Timers that a call of this node has moved to an outbox. */
+        FIRED_TIMERS,
         LOCAL_READS,
         FOLLOWER_LOCAL_READS,
         /** Local reads that needed no pending call. */

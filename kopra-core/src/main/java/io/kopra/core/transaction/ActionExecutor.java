@@ -25,7 +25,7 @@ final class ActionExecutor {
 
     ByteString executeCommit(CommitRequest commit, String groupId, Authority authority, EntryBuilder entry) {
         return switch (commit.getActionCase()) {
-            case WRITES -> applyResult(new ActionResult(commit.getWrites(), ByteString.EMPTY), authority, entry);
+            case WRITES -> applyResult(new ActionResult(commit.getWrites(), ByteString.EMPTY), groupId, authority, entry);
             case PROCEDURE_CALL -> callProcedure(commit.getProcedureCall(), groupId, authority, entry);
             case CONDITIONAL_WRITE -> executeConditionalWrite(commit.getConditionalWrite(), groupId, authority, entry);
             case DELETE_GROUP -> deleteGroup(groupId, entry);
@@ -55,7 +55,9 @@ final class ActionExecutor {
                         groupId,
                         entry.getContext().getReadVersion(),
                         entry.getUserRows(),
+                        entry.getTimers(),
                         entry.getContext().action().control()),
+                groupId,
                 authority,
                 entry);
     }
@@ -65,7 +67,7 @@ final class ActionExecutor {
         long position = entry.getContext().getClientPosition();
         long wallMillis = entry.getContext().wallMillis();
         return applyResult(
-                ConditionalWrites.executeWrite(write, groupId, position, wallMillis, entry.getUserRows()),
+                ConditionalWrites.executeWrite(write, groupId, position, wallMillis, entry.getUserRows(), entry.getTimers()), groupId,
                 authority,
                 entry);
     }
@@ -74,6 +76,7 @@ final class ActionExecutor {
         entry.addMutation(RowSpace.getUserSpace(entry.getContext().state()).createRangeDelete(KeyRanges.ALL_KEYS));
         ValueIndex.resetIndex(/* hasValues= */ false, entry);
         Restores.discardStagedRows(entry);
+        TimerEditor.deleteAllTimers(entry);
         entry.getState().setIsDeleted(true);
         entry.changeResetToken();
         Inbox.deleteDeadLetters(entry);
@@ -93,8 +96,11 @@ final class ActionExecutor {
         return executeMessage(deadLetter.getDeadLetter().getMessage(), groupId, authority, entry);
     }
 
-    private static ByteString applyResult(ActionResult actionResult, Authority authority, EntryBuilder entry) {
+    private static ByteString applyResult(ActionResult actionResult, String groupId, Authority authority, EntryBuilder entry) {
         applyWrites(actionResult.writes(), authority, entry);
+        if (actionResult.writes().getTimerChangesCount() > 0) {
+            TimerEditor.applyChanges(actionResult.writes().getTimerChangesList(), groupId, authority, entry);
+        }
         return actionResult.result();
     }
 

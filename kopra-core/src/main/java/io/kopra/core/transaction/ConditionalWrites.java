@@ -1,5 +1,8 @@
 package io.kopra.core.transaction;
 
+import io.kopra.api.ReadVersion;
+import io.kopra.api.HistoryIds;
+import io.kopra.api.TimerReader;
 import com.google.protobuf.ByteString;
 import io.kopra.api.BufferedTransaction;
 import io.kopra.api.Counters;
@@ -22,7 +25,7 @@ final class ConditionalWrites {
 
     /** Throws {@link KopraException} to refuse the write. */
     static ActionResult executeWrite(
-            ConditionalWrite write, String groupId, long position, long wallMillis, RowReader userRows) {
+            ConditionalWrite write, String groupId, long position, long wallMillis, RowReader userRows, TimerReader timers) {
         int falseConditionIndex = findFalseCondition(write.getConditionsList(), userRows);
         boolean isConditionTrue = falseConditionIndex < 0;
         if (!isConditionTrue && write.getElseStepsCount() == 0) {
@@ -31,7 +34,7 @@ final class ConditionalWrites {
                     "Condition " + falseConditionIndex + " ("
                             + write.getConditions(falseConditionIndex).getKindCase() + ") is false");
         }
-        BufferedTransaction transaction = new BufferedTransaction(groupId, position, userRows);
+        BufferedTransaction transaction = new BufferedTransaction(groupId, () -> new ReadVersion(position, HistoryIds.NONE, 0), userRows, timers);
         ConditionalWriteResult.Builder result =
                 ConditionalWriteResult.newBuilder().setIsConditionTrue(isConditionTrue);
         if (write.getReturnsWallMillis()) {
@@ -48,6 +51,7 @@ final class ConditionalWrites {
                             expandTemplate(step.getTemplatePut().getKeyList(), result),
                             expandTemplate(step.getTemplatePut().getValueList(), result)));
                 case ENQUEUE -> transaction.enqueueMessage(step.getEnqueue());
+                case TIMER_CHANGE -> result.addIsTimerChanged(transaction.applyTimerChange(step.getTimerChange()));
                 case KIND_NOT_SET -> throw new IllegalArgumentException("step has no kind");
             }
         }

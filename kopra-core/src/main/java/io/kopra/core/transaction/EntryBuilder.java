@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import io.kopra.api.TimerReader;
 import com.google.protobuf.ByteString;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Mutation;
@@ -19,6 +20,7 @@ final class EntryBuilder {
     private final EffectsEncoder effects = new EffectsEncoder();
     private final GroupState.Builder state;
     private long reservedBytes;
+    private boolean hasScheduledTimer;
     private @Nullable ValueTracker valueTracker;
 
     EntryBuilder(EvaluationContext context, Call call) {
@@ -83,6 +85,21 @@ final class EntryBuilder {
     RowReader getUserRows() {
         return new RowSpaceReader(
                 RowSpace.getUserSpace(context.state()), context.action().meteredRows());
+    }
+
+    TimerReader getTimers() {
+        return context.state().hasTimers()
+                ? TimerRows.getLiveRows(context.state()).createReader(context.action().meteredRows())
+                : TimerReader.NO_TIMERS;
+    }
+
+    void markTimerScheduled() {
+        hasScheduledTimer = true;
+    }
+
+    /** Returns whether the entry enqueues or schedules a message, whose effects a restore of this group would not undo. */
+    boolean hasMessages() {
+        return hasScheduledTimer || state.getOutboxMessageCount() > context.state().getOutboxMessageCount();
     }
 
     void addMutation(Mutation storedMutation) {

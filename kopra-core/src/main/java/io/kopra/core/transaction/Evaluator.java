@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import io.kopra.api.proto.TimerChange;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.KopraException;
@@ -72,12 +73,13 @@ public final class Evaluator {
     /** Returns whether {@code call} stores no user data, and so may proceed on a full disk. */
     public static boolean isDeleteOnly(Call call) {
         if (call.getCommandCase() != Call.CommandCase.COMMAND_NOT_SET) {
-            return !call.hasDelivery();
+            return !call.hasDelivery() && !call.hasTimerFiring();
         }
         CommitRequest commit = call.getRequest().getCommit();
         return switch (commit.getActionCase()) {
             case WRITES ->
                 commit.getWrites().getMessagesCount() == 0
+                        && commit.getWrites().getTimerChangesList().stream().allMatch(TimerChange::hasCancel)
                         && commit.getWrites().getMutationsList().stream().noneMatch(Mutation::hasPut)
                         && call.getEncodedWritesList().stream()
                                 .flatMap(chunk -> decodeWrites(chunk).getMutationsList().stream())
@@ -101,6 +103,7 @@ public final class Evaluator {
                 && call.getEncodedWritesCount() == 0
                 && !state.hasCut()
                 && commit.getWrites().getMessagesCount() == 0
+                && commit.getWrites().getTimerChangesCount() == 0
                 && commit.getWrites().getMutationsCount() <= MAX_SHORT_MUTATIONS
                 && commit.getSerializedSize() <= MAX_SHORT_BYTES
                 && ValueTracker.needsNoReads(commit.getWrites(), context)
@@ -121,7 +124,7 @@ public final class Evaluator {
     }
 
     private static boolean isDeleteStep(Step step) {
-        return step.hasMutation() && !step.getMutation().hasPut();
+        return (step.hasMutation() && !step.getMutation().hasPut()) || step.getTimerChange().hasCancel();
     }
 
     private Evaluation decideCall(Call call, EvaluationContext context, @Nullable RequestError refusal) {
@@ -141,6 +144,7 @@ public final class Evaluator {
             case DEAD_LETTER_ERASURE ->
                 ErasureSteps.eraseDeadLetters(call.getDeadLetterErasure(), new EntryBuilder(context, call));
             case VALUE_INDEX_STEP -> ValueIndexBuilder.evaluateStep(new EntryBuilder(context, call));
+            case TIMER_FIRING -> TimerEditor.fireDueTimers(call, context);
             case PLACEMENT_REFRESH -> throw new IllegalArgumentException("The leader handles PlacementRefresh itself");
         };
     }

@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -125,14 +126,18 @@ public final class GroupExport {
 
     /** Returns the spaces of an export, in its order. */
     static List<RowSpace> listExportedSpaces(GroupState state) {
-        return List.of(
+        List<RowSpace> spaces = Lists.newArrayList(
                 RowSpace.HIGH_WATER_MARKS,
                 RowSpace.OUTBOX_MESSAGES,
                 RowSpace.DEAD_LETTERS,
                 RowSpace.TRANSACTION_IDS,
                 RowSpace.getRestoredIdSpace(state),
-                RowSpace.SENT_MESSAGE_MARKERS,
-                RowSpace.getUserSpace(state));
+                RowSpace.SENT_MESSAGE_MARKERS);
+        if (state.hasTimers()) {
+            spaces.add(TimerRows.getLiveRows(state).timerSpace());
+        }
+        spaces.add(RowSpace.getUserSpace(state));
+        return spaces;
     }
 
     /** Answers an {@code export_group} query. */
@@ -277,7 +282,7 @@ public final class GroupExport {
 
     private boolean isFull() {
         return byteCount >= MAX_CHUNK_BYTES
-                || chunk.getRowsCount() + chunk.getTransactionRowsCount() >= MAX_CHUNK_ROWS
+                || chunk.getRowsCount() + chunk.getTransactionRowsCount() + chunk.getTimerRowsCount() >= MAX_CHUNK_ROWS
                 || receiverCount >= Limits.MAX_MESSAGES;
     }
 
@@ -295,6 +300,7 @@ public final class GroupExport {
                                 OutboxKeys.encodeDeliveryKey(groupId, sequence)))));
             }
             case DEAD_LETTERS -> addMessage(exportDeadLetter(row));
+            case TIMERS, TIMERS_ALTERNATE -> chunk.addTimerRows(RowSpace.decodeRow(row));
             default -> chunk.addTransactionRows(row);
         }
     }

@@ -1,5 +1,7 @@
 package io.kopra.core.transaction;
 
+import io.kopra.api.TimerReader;
+import io.kopra.api.proto.Timer;
 import com.google.protobuf.ByteString;
 import io.kopra.api.BufferedTransaction;
 import io.kopra.api.KopraException;
@@ -30,7 +32,7 @@ final class ProcedureRunner {
 
     /** Throws {@link KopraException} to refuse the call. */
     ActionResult runProcedure(
-            ProcedureCall call, String groupId, ReadVersion version, RowReader userRows, CallControl control) {
+            ProcedureCall call, String groupId, ReadVersion version, RowReader userRows, TimerReader timers, CallControl control) {
         Procedure procedure = procedures.findProcedure(call.getName());
         if (procedure == null) {
             throw new KopraException(KopraException.createError(
@@ -41,7 +43,7 @@ final class ProcedureRunner {
                     .build());
         }
         FailureRecordingReader rows = new FailureRecordingReader(userRows);
-        BufferedTransaction transaction = new BufferedTransaction(groupId, () -> version, rows);
+        BufferedTransaction transaction = new BufferedTransaction(groupId, () -> version, rows, timerKey -> rows.<@Nullable Timer>recordFailure(() -> timers.getTimer(timerKey)));
         ByteString result;
         try {
             result = procedure instanceof ControlledProcedure controlled

@@ -32,6 +32,8 @@ public final class QueryExecutor {
                 case GET -> getRow(query.getGet(), userRows);
                 case SCAN -> userRows.scanRows(query.getScan());
                 case SCAN_DEAD_LETTERS -> scanDeadLetters(query.getScanDeadLetters(), allRowSpaces);
+                case GET_TIMER -> TimerRows.getLiveRows(state).getTimer(query.getGetTimer(), allRowSpaces);
+                case SCAN_TIMERS -> TimerRows.getLiveRows(state).scanTimers(query.getScanTimers(), allRowSpaces);
                 case EXPORT_GROUP ->
                     QueryResult.newBuilder()
                             .setValue(GroupExport.exportChunk(query.getExportGroup(), state, allRowSpaces)

@@ -71,6 +71,7 @@ final class Restores {
             entry.addMutation(stagingSpace.createPut(row.getKey(), row.getValue()));
         }
         RestoredTransactions.stageRecords(chunk, authority, entry);
+        RestoredTimers.stageTimers(chunk, groupId, entry);
         if (chunk.getIsLast()) {
             switchSpaces(chunk, groupId, entry);
             if (!chunk.hasStoredState()) {
@@ -88,6 +89,7 @@ final class Restores {
     private static void switchSpaces(RestoreChunk lastChunk, String groupId, EntryBuilder entry) {
         entry.addMutation(RowSpace.getUserSpace(entry.getContext().state()).createRangeDelete(KeyRanges.ALL_KEYS));
         ValueIndexBuilder.resetForRestore(lastChunk, entry);
+        RestoredTimers.switchTimers(entry);
         GroupState.Builder state = entry.getState();
         state.setUsesAlternateRows(!state.getUsesAlternateRows()).setIsDeleted(lastChunk.getIsDeleted());
         if (lastChunk.getIsDeleted()) {
@@ -106,6 +108,7 @@ final class Restores {
         GroupState state = entry.getContext().state();
         entry.addMutation(RowSpace.getStagingSpace(state).createRangeDelete(KeyRanges.ALL_KEYS));
         entry.addMutation(RowSpace.getStagingIdSpace(state).createRangeDelete(KeyRanges.ALL_KEYS));
+        RestoredTimers.discardStagedTimers(entry);
         StagedMessages.discardMessages(entry);
     }
 

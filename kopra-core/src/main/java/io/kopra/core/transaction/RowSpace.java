@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.Mutations;
@@ -38,6 +39,14 @@ public enum RowSpace {
     RESTORED_IDS_ALTERNATE(11),
     /** From a named transaction id to its {@code SentMessageMarker}. */
     SENT_MESSAGE_MARKERS(12),
+    /** The timers that belong to {@link #USER}; see {@link TimerRows}. */
+    TIMERS(13),
+    /** The same for {@link #USER_ALTERNATE}. */
+    TIMERS_ALTERNATE(14),
+    /** One row for each (due time, key) of {@link #TIMERS} that is not suspended. */
+    DUE_TIMES(15),
+    /** The same for {@link #TIMERS_ALTERNATE}. */
+    DUE_TIMES_ALTERNATE(16),
     /** From the key of each user row that holds a reference to a streamed value to that reference. */
     VALUE_REFERENCES(20),
     /** From the upload id of each of those references to its {@code ValueUsage}. */
@@ -83,6 +92,12 @@ public enum RowSpace {
     public static boolean isTransactionKey(ByteString storedKey, GroupState state) {
         return TRANSACTION_IDS.containsKey(storedKey)
                 || getRestoredIdSpace(state).containsKey(storedKey);
+    }
+
+    /** Returns whether {@code storedMutation} changes a space that requires cluster version 2. */
+    public static boolean isTimerMutation(Mutation storedMutation) {
+        return Stream.of(TIMERS, TIMERS_ALTERNATE, DUE_TIMES, DUE_TIMES_ALTERNATE)
+                .anyMatch(space -> space.containsMutation(storedMutation));
     }
 
     /** Returns {@code storedKey} without the byte that names its space. */

@@ -94,9 +94,7 @@ final class TransactionRecords {
         if (commit.hasSetPlacement()) {
             return UndoPolicy.UNDO_POLICY_KEEP;
         }
-        boolean hasMessages = entry.getState().getOutboxMessageCount()
-                > entry.getContext().state().getOutboxMessageCount();
-        return id.isNamed() && !hasMessages ? UndoPolicy.UNDO_POLICY_EXECUTE : UndoPolicy.UNDO_POLICY_REFUSE;
+        return id.isNamed() && !entry.hasMessages() ? UndoPolicy.UNDO_POLICY_EXECUTE : UndoPolicy.UNDO_POLICY_REFUSE;
     }
 
     /** Raises the floor to {@code floorMillis}, unless it is there already. */

@@ -1,5 +1,8 @@
 package io.kopra.server.procedure;
 
+import io.kopra.api.TimerReader;
+import io.kopra.api.TimerChanges;
+import io.kopra.api.proto.Timer;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -33,7 +36,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the calls of one connection in a child process, one at a time. They read their rows from the node. */
-final class ChildSession implements RowReader {
+final class ChildSession implements RowReader, TimerReader {
     private static final int MAX_FAILURE_CHARS = 64 << 10;
 
     private final CallConnection connection;
@@ -78,7 +81,7 @@ final class ChildSession implements RowReader {
     private IsolatedEvent executeCall(Procedure procedure, IsolatedCall call) {
         IsolatedEvent.Builder event = IsolatedEvent.newBuilder();
         ReadVersion version = new ReadVersion(call.getPosition(), call.getHistoryId(), call.getResetToken());
-        BufferedTransaction transaction = new BufferedTransaction(call.getGroupId(), () -> version, this);
+        BufferedTransaction transaction = new BufferedTransaction(call.getGroupId(), () -> version, this, this);
         threadClock = SystemThreadClock.getCurrentClock();
         timer = new EvaluationTimer(threadClock, true);
         try {
@@ -185,6 +188,12 @@ final class ChildSession implements RowReader {
         return executeRead(
                         ReadRequest.newBuilder().addQueries(Query.newBuilder().setScan(scan)))
                 .getFirst();
+    }
+
+    @Override
+    public @Nullable Timer getTimer(ByteString timerKey) {
+        return TimerChanges.extractTimer(
+                executeRead(ReadRequest.newBuilder().addQueries(Query.newBuilder().setGetTimer(timerKey))).getFirst());
     }
 
     private List<QueryResult> executeRead(ReadRequest.Builder read) {

@@ -1,5 +1,9 @@
 package io.kopra.server.procedure;
 
+import io.kopra.api.TimerChanges;
+import io.kopra.api.proto.TimerChange;
+import io.kopra.api.proto.Timer;
+import java.time.Instant;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
@@ -257,6 +261,9 @@ final class IsolatedRunner {
         if (query.hasScan()) {
             return transaction.scanPage(query.getScan());
         }
+        if (query.hasGetTimer()) {
+            return TimerChanges.createResult(transaction.getTimer(new Key(query.getGetTimer())));
+        }
         ByteString value = transaction.getValue(new Key(query.getGet()));
         return value == null
                 ? QueryResult.getDefaultInstance()
@@ -276,6 +283,17 @@ final class IsolatedRunner {
             }
         }
         writes.getMessagesList().forEach(transaction::enqueueMessage);
+        for (TimerChange change : writes.getTimerChangesList()) {
+            Key timerKey = new Key(TimerChanges.getKey(change));
+            if (change.hasSchedule()) {
+                Timer timer = change.getSchedule();
+                transaction.scheduleMessage(timerKey, Instant.ofEpochMilli(timer.getDueMillis()), timer.getMessage());
+            } else if (change.hasCancel()) {
+                transaction.cancelCall(timerKey);
+            } else {
+                transaction.resumeCall(timerKey);
+            }
+        }
     }
 
     private static RuntimeException decodeFailure(IsolatedFailure failure) {

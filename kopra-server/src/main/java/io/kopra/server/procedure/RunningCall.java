@@ -1,5 +1,7 @@
 package io.kopra.server.procedure;
 
+import io.kopra.api.proto.Timer;
+import java.time.Instant;
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.kopra.api.Key;
@@ -249,5 +251,25 @@ final class RunningCall implements Transaction {
     @Override
     public void enqueueMessage(QueueMessage message) {
         getOpenTransaction().enqueueMessage(message);
+    }
+
+    @Override
+    public @Nullable Timer getTimer(Key timerKey) {
+        return this.<@Nullable Timer>readRows(() -> transaction.getTimer(timerKey));
+    }
+
+    @Override
+    public void scheduleMessage(Key timerKey, Instant dueTime, QueueMessage message) {
+        getOpenTransaction().scheduleMessage(timerKey, dueTime, message);
+    }
+
+    @Override
+    public boolean cancelCall(Key timerKey) {
+        return readRows(() -> transaction.cancelCall(timerKey));
+    }
+
+    @Override
+    public boolean resumeCall(Key timerKey) {
+        return readRows(() -> transaction.resumeCall(timerKey));
     }
 }

@@ -1,5 +1,6 @@
 package io.kopra.server.rpc;
 
+import io.kopra.api.proto.TimerChange;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -54,7 +55,7 @@ final class MutationExtractor {
         }
         long messageBytes = request.getCommit().getWrites().getMessagesList().stream()
                 .mapToLong(QueueMessage::getSerializedSize)
-                .sum();
+                .sum() + request.getCommit().getWrites().getTimerChangesList().stream().mapToLong(TimerChange::getSerializedSize).sum();
         RequestValidator.checkTotals(mutationCount, 0, mutationBytes + messageBytes);
         closeChunk();
         return call.addAllEncodedWrites(chunks);

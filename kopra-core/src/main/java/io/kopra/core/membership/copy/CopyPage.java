@@ -617,6 +617,8 @@ final class CopyPage {
                     .clearFirstOutboxPosition()
                     .clearLastOutboxPosition()
                     .clearDeadLetterCount()
+                    .clearTimers()
+                    .clearStagedTimers()
                     .clearCut();
             if (state.hasLastRestore()) {
                 // A resume of that restore must not skip the group.

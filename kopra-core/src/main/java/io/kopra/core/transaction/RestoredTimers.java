@@ -1,0 +1,70 @@
+package io.kopra.core.transaction;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.kopra.api.KopraException;
+import io.kopra.api.RequestValidator;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.QueueMessage;
+import io.kopra.api.proto.RestoreChunk;
+import io.kopra.api.proto.Row;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.StoredTimer;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * The timers' part of a restore. They are staged and switched with the user rows. The restore of a whole cluster also undoes
+ * their calls, so they stay pending. After any other restore a receiver may have had the call, so they are suspended.
+ */
+final class RestoredTimers {
+    private RestoredTimers() {}
+
+    /** Throws {@link KopraException} if a timer of {@code chunk} is malformed, or repeats a key. */
+    static void stageTimers(RestoreChunk chunk, String groupId, EntryBuilder entry) {
+        TimerRows layout = TimerRows.getStagingRows(entry.getContext().state());
+        boolean hasEarlierTimers = entry.getState().hasStagedTimers();
+        Set<ByteString> timerKeys = new HashSet<>();
+        for (Row row : chunk.getTimerRowsList()) {
+            StoredTimer timer = parseTimer(row, chunk.getGeneration() == 0, groupId);
+            if (!timerKeys.add(row.getKey())
+                    || (hasEarlierTimers && entry.readValue(layout.timerSpace(), row.getKey()) != null)) {
+                throw new KopraException(ErrorCode.INVALID_REQUEST, "timer_rows has a key more than once");
+            }
+            layout.createPuts(row.getKey(), timer).forEach(entry::addMutation);
+            TimerEditor.summarizeTimer(timer, entry.getState().getStagedTimersBuilder());
+        }
+    }
+
+    private static StoredTimer parseTimer(Row row, boolean mustSuspend, String groupId) {
+        try {
+            StoredTimer.Builder timer = StoredTimer.newBuilder().mergeFrom(row.getValue());
+            QueueMessage message = QueueMessage.parseFrom(timer.getMessage());
+            boolean isSuspended = mustSuspend || timer.getIsSuspended();
+            RequestValidator.validateTimer(TimerRows.convertTimer(
+                    row.getKey(), timer.clearIsSuspended().build(), message));
+            if (!isSuspended) {
+                TimerEditor.checkReceivers(message, groupId, timer.getAuthority());
+            }
+            return timer.setIsSuspended(isSuspended).build();
+        } catch (InvalidProtocolBufferException exception) {
+            throw new KopraException(ErrorCode.INVALID_REQUEST, "timer_rows is malformed: " + exception.getMessage());
+        }
+    }
+
+    /** Replaces the group's timers by the staged ones. */
+    static void switchTimers(EntryBuilder entry) {
+        TimerEditor.deleteAllTimers(entry);
+        GroupState.Builder state = entry.getState();
+        if (state.hasStagedTimers()) {
+            state.setTimers(state.getStagedTimers()).clearStagedTimers();
+        }
+    }
+
+    static void discardStagedTimers(EntryBuilder entry) {
+        if (entry.getState().hasStagedTimers()) {
+            TimerEditor.deleteRows(TimerRows.getStagingRows(entry.getContext().state()), entry);
+            entry.getState().clearStagedTimers();
+        }
+    }
+}

@@ -1,6 +1,5 @@
 package io.kopra.api;
 
-import io.kopra.api.proto.Timer;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.QueryResult;
@@ -35,10 +34,6 @@ public interface ReadTransaction {
 
     /** Returns one page. {@link KeyRanges#continueScan} gives the scan of the next page. */
     QueryResult scanPage(Scan scan);
-
-    /** Returns the pending or suspended timer with {@code timerKey}, or null if it has fired, was cancelled or never existed. */
-    @Nullable
-    Timer getTimer(Key timerKey);
 
     /** Returns the counter at {@code key}: see {@link Counters}. */
     default long getLong(Key key) {

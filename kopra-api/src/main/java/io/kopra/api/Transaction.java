@@ -1,5 +1,7 @@
 package io.kopra.api;
 
+import org.jspecify.annotations.Nullable;
+import io.kopra.api.proto.Timer;
 import io.kopra.api.proto.ConditionalWrite;
 import java.time.Instant;
 import com.google.protobuf.ByteString;
@@ -67,6 +69,10 @@ public interface Transaction extends ReadTransaction {
      * already have run before the restore.
      */
     boolean resumeCall(Key timerKey);
+
+    /** Returns the pending or suspended timer with {@code timerKey}, or null if it has fired, was cancelled or never existed. */
+    @Nullable
+    Timer getTimer(Key timerKey);
 
     /** Writes a counter: see {@link Counters}. */
     default void putLong(Key key, long value) {

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
 
 import io.kopra.api.proto.Consistency;
@@ -43,6 +44,9 @@ final class LivenessChecker {
 
     private static final int CONVERGENCE_TIMEOUT_LEASES = 60;
     private static final int QUIET_LEASES = 3;
+
+    /** Convergence waits for the timers that are due within this time. */
+    private static final Duration TIMER_HORIZON = Duration.ofHours(1);
 
     /** An unused pin expires after 10 minutes on its node's clock, which may run 5% slow. */
     private static final Duration PIN_EXPIRY = Duration.ofSeconds(632);
@@ -96,6 +100,24 @@ final class LivenessChecker {
         executeRequests(requests, () -> random.drawElement(healthySites));
     }
 
+    /** Checks that each group fires its overdue timers, with no request to help it. */
+    void checkTimersFire(List<String> groupIds) {
+        long nowMillis = SimulatedClock.computeTrueWallMillis(scheduler);
+        for (String groupId : groupIds) {
+            requireTrue(
+                    scheduler.runUntil(
+                            () -> {
+                                long dueMillis = testbed.checker().findNextDueMillis(groupId);
+                                return dueMillis == 0 || dueMillis > nowMillis;
+                            },
+                            PROGRESS_TIMEOUT_LEASES * leaseNanos),
+                    "timer progress",
+                    "%s has not fired an overdue timer after %d lease durations",
+                    groupId,
+                    PROGRESS_TIMEOUT_LEASES);
+        }
+    }
+
     /**
      * Checks that a healthy cluster repairs every group and then falls silent, with no request to help it. Only then
      * does it look at the replicas, because that loads them.
@@ -104,7 +126,7 @@ final class LivenessChecker {
         lastActivityNanos = scheduler.getNowNanos();
         for (int leaseCount = 0; ; leaseCount++) {
             scheduler.runFor(leaseNanos);
-            String activity = findActivity();
+            String activity = findActivity(groupIds);
             if (activity == null) {
                 break;
             }
@@ -130,7 +152,8 @@ final class LivenessChecker {
         for (int site : cluster.getSettings().topology().listSites()) {
             ReadRequest.Builder read = Ledger.createRead(Consistency.CURRENT)
                     .addQueries(Query.newBuilder().setScan(Scan.getDefaultInstance()))
-                    .addQueries(Query.newBuilder().setScanDeadLetters(Scan.getDefaultInstance()));
+                    .addQueries(Query.newBuilder().setScanDeadLetters(Scan.getDefaultInstance()))
+.addQueries(Query.newBuilder().setScanTimers(Scan.getDefaultInstance()));
             executeRequests(
                     groupIds.stream()
                             .map(groupId -> Request.newBuilder()
@@ -184,7 +207,14 @@ final class LivenessChecker {
     }
 
     /** Returns what shows that repair is not over, or null. */
-    private @Nullable String findActivity() {
+    private @Nullable String findActivity(List<String> groupIds) {
+        for (String groupId : groupIds) {
+            long dueMillis = testbed.checker().findNextDueMillis(groupId);
+            long delayMillis = dueMillis - SimulatedClock.computeTrueWallMillis(scheduler);
+            if (dueMillis != 0 && delayMillis < TIMER_HORIZON.toMillis()) {
+                return "%s has a pending timer that is due in %d ms".formatted(groupId, delayMillis);
+            }
+        }
         for (Member member : cluster.getMembership().getLatestMap().getMembersList()) {
             Machine machine = cluster.getMachine(member);
             NodeStatus status = machine.getStatus();

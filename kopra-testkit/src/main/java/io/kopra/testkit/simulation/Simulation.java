@@ -111,6 +111,10 @@ final class Simulation {
             awaitSyncWatermarks();
             List<Integer> healthySites = new ArrayList<>(settings.topology().listSites());
             healthySites.removeAll(faults.failMinority());
+            if (workload.usesTimers()) {
+                cluster.getScheduler().runFor(2 * settings.getLeaseNanos());
+                liveness.checkTimersFire(workload.getGroupIds());
+            }
             liveness.checkProgress(workload.getGroupIds(), healthySites, random);
             faults.endFaults();
             awaitSettledMembers();

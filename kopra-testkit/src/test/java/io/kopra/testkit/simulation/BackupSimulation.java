@@ -1,5 +1,9 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.testkit.simulation.cluster.SimulatedClock;
+import io.kopra.core.proto.GroupState;
+import io.kopra.api.TimerChanges;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.ConditionalWriteBuilder;
@@ -60,7 +64,8 @@ final class BackupSimulation {
         IGNORES_RECEIVER_MARKS,
         DROPS_MESSAGES_IN_FLIGHT,
         KEEPS_QUEUES,
-        KEEPS_LATER_GROUPS
+        KEEPS_LATER_GROUPS,
+        DROPS_TIMERS
     }
 
     private static final Key BALANCE_KEY = Key.fromText("balance");
@@ -71,6 +76,7 @@ final class BackupSimulation {
 
     private final Variant variant;
     private final SeededRandom random;
+    private final SeededRandom timerRandom;
     private final SimulatedCluster cluster;
     private final SimulatedClient client;
     private final long leaseNanos;
@@ -83,6 +89,7 @@ final class BackupSimulation {
     BackupSimulation(long seed, Variant variant) {
         this.variant = variant;
         random = new SeededRandom(seed);
+        timerRandom = new SeededRandom(-seed);
         Testbed testbed = Testbed.createTestbed(ClusterSettings.drawSettings(random.splitRandom()), random);
         listAccounts().forEach(groupId -> testbed.checker().allowUnmodeledWrites(groupId, KeyRanges.ALL_KEYS));
         cluster = testbed.cluster();
@@ -129,7 +136,7 @@ final class BackupSimulation {
         cluster.getScheduler().scheduleAfter(random.nextLong(3 * leaseNanos), removeRule);
     }
 
-    /** A third of the transfers pass through another account's handler. */
+    /** A third of the transfers pass through another account's handler. A quarter of the steps wait in a timer. */
     private void startTransfer() {
         long amount = random.nextLong(1, 1L << 40);
         ConditionalWrite credit =
@@ -147,10 +154,17 @@ final class BackupSimulation {
     }
 
     private Step.Builder createSend(ConditionalWrite write) {
+        QueueMessage message = QueueMessage.newBuilder()
+                .addReceiverGroupIds(drawAccount())
+                .setConditionalWrite(write)
+                .build();
+        if (timerRandom.nextInt(4) != 0) {
+            return Step.newBuilder().setEnqueue(message);
+        }
+        Instant dueTime = Instant.ofEpochMilli(SimulatedClock.computeTrueWallMillis(cluster.getScheduler()))
+                .plusNanos(timerRandom.nextLong(5 * leaseNanos));
         return Step.newBuilder()
-                .setEnqueue(QueueMessage.newBuilder()
-                        .addReceiverGroupIds(drawAccount())
-                        .setConditionalWrite(write));
+                .setTimerChange(TimerChanges.createSchedule(Key.fromElements(timerRandom.nextLong()), dueTime, message));
     }
 
     private String drawAccount() {
@@ -237,6 +251,9 @@ final class BackupSimulation {
             if (variant == Variant.DROPS_MESSAGES_IN_FLIGHT) {
                 contents.clearMessages();
             }
+            if (variant == Variant.DROPS_TIMERS) {
+                contents.clearTimerRows();
+            }
             // Two chunks let transfers arrive between the replacement of the queues and that of the rows.
             commitChunk(groupId, contents);
             commitChunk(
@@ -257,18 +274,22 @@ final class BackupSimulation {
                 .setCommit(client.createCommit(++lastId).setRestoreChunk(chunk)));
     }
 
-    /** Two equal reads of all groups with empty outboxes show a moment with no message in flight. */
+    /** Two equal reads of all groups with empty outboxes and no pending timer show a moment with no message in flight. */
     private Optional<Long> readSumIfIdle() {
         Supplier<List<GroupChunk>> exportAll = () ->
                 listAccounts().stream().map(groupId -> exportGroup(groupId, 0)).toList();
         List<GroupChunk> chunks = exportAll.get();
-        if (chunks.stream().anyMatch(GroupChunk::getHasOutboxMessages) || !chunks.equals(exportAll.get())) {
+        if (chunks.stream().anyMatch(chunk -> chunk.getHasOutboxMessages() || hasPendingTimer(chunk)) || !chunks.equals(exportAll.get())) {
             return Optional.empty();
         }
         return Optional.of(chunks.stream()
                 .flatMap(chunk -> chunk.getRowsList().stream())
                 .mapToLong(row -> Counters.decodeCounter(row.getValue()))
                 .sum());
+    }
+
+    private static boolean hasPendingTimer(GroupChunk chunk) {
+        return StoredMessages.parseMessage(GroupState.parser(), chunk.getStoredState()).getTimers().getNextDueMillis() != 0;
     }
 
     private GroupChunk exportGroup(String groupId, long cutEpoch) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param userMutations with the keys that clients use
  * @param stagingMutations the same for the rows that a restore stages, or has just replaced
+ * @param timerMutations of the stored rows of both timer spaces
  * @param ledgerActionId the action whose ledger row the entry writes, or 0
  * @param commitId the commit whose success the entry records, or 0
  * @param addedDeadLetter its key is the dead letter's id
@@ -32,6 +33,7 @@ record DecodedEntry(
         GroupState state,
         List<Mutation> userMutations,
         List<Mutation> stagingMutations,
+        List<Mutation> timerMutations,
         long ledgerActionId,
         long commitId,
         @Nullable Row addedDeadLetter,
@@ -42,6 +44,7 @@ record DecodedEntry(
         List<Mutation> userMutations = new ArrayList<>();
         RowSpace stagingSpace = RowSpace.getStagingSpace(entry.getState());
         List<Mutation> stagingMutations = new ArrayList<>();
+        List<Mutation> timerMutations = new ArrayList<>();
         long ledgerActionId = 0;
         long commitId = 0;
         Row addedDeadLetter = null;
@@ -57,6 +60,8 @@ record DecodedEntry(
                     }
                 } else if (stagingSpace.containsMutation(stored)) {
                     stagingMutations.add(stagingSpace.decodeMutation(stored));
+                } else if (RowSpace.TIMERS.containsMutation(stored) || RowSpace.TIMERS_ALTERNATE.containsMutation(stored)) {
+                    timerMutations.add(stored);
                 } else if (RowSpace.TRANSACTION_IDS.containsMutation(stored) && stored.hasPut()) {
                     TransactionRecord record =
                             TransactionRecord.parseFrom(stored.getPut().getValue());
@@ -82,6 +87,7 @@ record DecodedEntry(
                 entry.getState(),
                 userMutations,
                 stagingMutations,
+                timerMutations,
                 ledgerActionId,
                 commitId,
                 addedDeadLetter,

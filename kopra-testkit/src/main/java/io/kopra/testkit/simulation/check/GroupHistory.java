@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.check;
 
+import io.kopra.api.proto.Timer;
 import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -34,6 +35,7 @@ final class GroupHistory {
     private final String groupId;
     private final ActionRegistry registry;
     private final QueueChecker queueChecker;
+    private final TimerChecker timerChecker;
     private final Map<HistoryNode, GroupVersion> versions = new HashMap<>();
     private final Map<Long, CommitRequest> requestedCommits = new HashMap<>();
     private final ListMultimap<Long, HistoryNode> executionsById = ArrayListMultimap.create();
@@ -47,10 +49,11 @@ final class GroupHistory {
 
     private @Nullable KeyRange unmodeledRange;
 
-    GroupHistory(String groupId, ActionRegistry registry, QueueChecker queueChecker) {
+    GroupHistory(String groupId, ActionRegistry registry, QueueChecker queueChecker, TimerChecker timerChecker) {
         this.groupId = groupId;
         this.registry = registry;
         this.queueChecker = queueChecker;
+        this.timerChecker = timerChecker;
     }
 
     GroupVersion getVersion(HistoryNode node) {
@@ -179,6 +182,40 @@ final class GroupHistory {
                 groupId,
                 entry.ledgerActionId());
         checkDeadLetters(node, entry, commit);
+        checkTimers(node, entry, commit);
+    }
+
+    private void checkTimers(HistoryNode node, DecodedEntry entry, @Nullable CommitRequest commit) {
+        GroupVersion previous = getVersion(node.getParent());
+        GroupVersion version = getVersion(node);
+        String entryName = "Position " + node.position + " of " + groupId;
+        timerChecker.checkSummary(entryName, version);
+        if (commit != null && commit.hasDeleteGroup()) {
+            timerChecker.checkChanges(entryName, GroupVersion.EMPTY.timers(), List.of(), version);
+        } else if (commit != null && commit.getRestoreChunk().getIsLast()) {
+            requireTrue(
+                    commit.getRestoreChunk().getGeneration() != 0
+                            || version.state().getUsesAlternateRows() == previous.state().getUsesAlternateRows()
+                            || version.findNextDueMillis() == 0,
+                    "timer state",
+                    "%s restores one group, and leaves a pending timer",
+                    entryName);
+        } else if (unmodeledRange != null) {
+            return;
+        } else if (entry.ledgerActionId() != 0) {
+            timerChecker.checkChanges(entryName, previous.timers(), getAction(entry.ledgerActionId()).timerChanges(), version);
+        } else if (commit != null) {
+            timerChecker.checkChanges(entryName, previous.timers(), List.of(), version);
+        } else {
+            for (Timer timer : timerChecker.checkFiring(entryName, previous, version)) {
+                List<String> receiverGroupIds = timer.getMessage().getReceiverGroupIdsList();
+                queueChecker.enqueueMessage(
+                        groupId,
+                        node,
+                        receiverGroupIds.isEmpty() ? List.of(groupId) : receiverGroupIds,
+                        Action.decodeActionId(timer.getMessage()));
+            }
+        }
     }
 
     /** Reverts the entry of {@code node}, which is no longer chosen. */

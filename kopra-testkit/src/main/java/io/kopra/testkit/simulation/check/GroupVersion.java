@@ -1,5 +1,13 @@
 package io.kopra.testkit.simulation.check;
 
+import io.kopra.core.transaction.RowSpace;
+import io.kopra.core.proto.StoredTimer;
+import io.kopra.core.model.StoredMessages;
+import io.kopra.api.TimerChanges;
+import io.kopra.api.proto.QueueMessage;
+import io.kopra.api.proto.Timer;
+import io.kopra.client.TimerPage;
+import java.util.Collections;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Counters;
 import io.kopra.api.KeyRanges;
@@ -28,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * The reference model of a group at one position. Its maps never change.
  *
  * @param stagedRows the rows of an unfinished restore
+ * @param timerRows the stored rows of both timer spaces
+ * @param timers those of the space that is in use, as clients see them
  * @param mutations the changes to user rows that led here from the previous position
  */
 record GroupVersion(
@@ -35,9 +45,13 @@ record GroupVersion(
         NavigableMap<ByteString, ByteString> rows,
         NavigableMap<ByteString, ByteString> stagedRows,
         NavigableMap<ByteString, ByteString> deadLetters,
+        NavigableMap<ByteString, ByteString> timerRows,
+        NavigableMap<ByteString, Timer> timers,
         List<Mutation> mutations) {
     static final GroupVersion EMPTY = new GroupVersion(
             GroupState.getDefaultInstance(),
+            new TreeMap<>(KeyRanges.KEY_ORDER),
+            new TreeMap<>(KeyRanges.KEY_ORDER),
             new TreeMap<>(KeyRanges.KEY_ORDER),
             new TreeMap<>(KeyRanges.KEY_ORDER),
             new TreeMap<>(KeyRanges.KEY_ORDER),
@@ -56,17 +70,47 @@ record GroupVersion(
                     Mutation.newBuilder().setPut(entry.addedDeadLetter()).build());
         }
         boolean switchesRows = entry.state().getUsesAlternateRows() != state.getUsesAlternateRows();
+        NavigableMap<ByteString, ByteString> nextTimerRows = applyMutations(timerRows, entry.timerMutations());
         return new GroupVersion(
                 entry.state(),
                 applyMutations(switchesRows ? stagedRows : rows, entry.userMutations()),
                 applyMutations(switchesRows ? rows : stagedRows, entry.stagingMutations()),
                 applyMutations(deadLetters, deadLetterMutations),
+                nextTimerRows,
+                entry.timerMutations().isEmpty() && !switchesRows ? timers : decodeTimers(nextTimerRows, entry.state()),
                 entry.userMutations());
+    }
+
+    private static NavigableMap<ByteString, Timer> decodeTimers(
+            NavigableMap<ByteString, ByteString> timerRows, GroupState state) {
+        RowSpace space = state.getUsesAlternateRows() ? RowSpace.TIMERS_ALTERNATE : RowSpace.TIMERS;
+        NavigableMap<ByteString, Timer> timers = new TreeMap<>(KeyRanges.KEY_ORDER);
+        selectRange(timerRows, space.encodeRange(KeyRanges.ALL_KEYS)).forEach((storedKey, value) -> {
+            StoredTimer stored = StoredMessages.parseMessage(StoredTimer.parser(), value);
+            timers.put(
+                    RowSpace.decodeKey(storedKey),
+                    Timer.newBuilder()
+                            .setKey(RowSpace.decodeKey(storedKey))
+                            .setDueMillis(stored.getDueMillis())
+                            .setMessage(StoredMessages.parseMessage(QueueMessage.parser(), stored.getMessage()))
+                            .setIsSuspended(stored.getIsSuspended())
+                            .build());
+        });
+        return timers;
+    }
+
+    /** Returns the earliest due time of a pending timer, or 0. */
+    long findNextDueMillis() {
+        return timers.values().stream()
+                .filter(timer -> !timer.getIsSuspended())
+                .mapToLong(Timer::getDueMillis)
+                .min()
+                .orElse(0);
     }
 
     /** Returns the version after a recovery has installed these rows with {@code recoveredState}. */
     GroupVersion recoverRows(GroupState recoveredState) {
-        return new GroupVersion(recoveredState, rows, stagedRows, deadLetters, List.of());
+        return new GroupVersion(recoveredState, rows, stagedRows, deadLetters, timerRows, timers, List.of());
     }
 
     /** Returns the rows after the last chunk of a restore. */
@@ -101,6 +145,16 @@ record GroupVersion(
     boolean matchesResult(Query query, QueryResult result) {
         if (query.hasGet()) {
             return Objects.equals(rows.get(query.getGet()), result.hasValue() ? result.getValue() : null);
+        }
+        if (query.hasGetTimer()) {
+            return Objects.equals(timers.get(query.getGetTimer()), TimerChanges.extractTimer(result));
+        }
+        if (query.hasScanTimers()) {
+            List<Timer> expectedTimers = List.copyOf(timers.values());
+            List<Timer> listedTimers = TimerPage.parsePage(result).timers();
+            return result.getHasMore()
+                    ? Collections.indexOfSubList(expectedTimers, listedTimers) == 0
+                    : expectedTimers.equals(listedTimers);
         }
         Scan scan = query.hasScan() ? query.getScan() : query.getScanDeadLetters();
         NavigableMap<ByteString, ByteString> range = selectRange(query.hasScan() ? rows : deadLetters, scan.getRange());

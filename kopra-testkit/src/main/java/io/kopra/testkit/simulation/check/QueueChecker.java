@@ -46,14 +46,18 @@ final class QueueChecker {
 
     void enqueueMessages(String senderGroupId, HistoryNode node, Action sender) {
         for (Action.Send send : sender.sends()) {
-            for (String receiverGroupId : send.receiverGroupIds()) {
-                Channel channel = new Channel(senderGroupId, receiverGroupId);
-                Delivery delivery = new Delivery(receiverGroupId, send.action().id());
-                Message message =
-                        new Message(channel, delivery, new Event(node, ++lastSequence), findLastMessage(channel, node));
-                messagesByChannel.put(channel, message);
-                messagesByDelivery.put(delivery, message);
-            }
+            enqueueMessage(senderGroupId, node, send.receiverGroupIds(), send.action().id());
+        }
+    }
+
+    void enqueueMessage(String senderGroupId, HistoryNode node, List<String> receiverGroupIds, long actionId) {
+        for (String receiverGroupId : receiverGroupIds) {
+            Channel channel = new Channel(senderGroupId, receiverGroupId);
+            Delivery delivery = new Delivery(receiverGroupId, actionId);
+            Message message =
+                    new Message(channel, delivery, new Event(node, ++lastSequence), findLastMessage(channel, node));
+            messagesByChannel.put(channel, message);
+            messagesByDelivery.put(delivery, message);
         }
     }
 

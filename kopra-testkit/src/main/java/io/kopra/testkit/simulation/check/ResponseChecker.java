@@ -1,5 +1,9 @@
 package io.kopra.testkit.simulation.check;
 
+import io.kopra.api.proto.ConditionalWriteResult;
+import io.kopra.core.model.StoredMessages;
+import java.util.Objects;
+import java.util.TreeMap;
 import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
 
 import io.kopra.api.proto.Change;
@@ -238,6 +242,20 @@ final class ResponseChecker {
                 groupId,
                 number,
                 position);
+        if (commit.hasConditionalWrite()) {
+            List<Boolean> expectedEffects = TimerChecker.applyChanges(
+                    new TreeMap<>(history.getVersion(node.getParent()).timers()),
+                    Objects.requireNonNull(registry.findAction(id)).timerChanges());
+            requireTrue(
+                    StoredMessages.parseMessage(ConditionalWriteResult.parser(), response.getResult())
+                            .getIsTimerChangedList()
+                            .equals(expectedEffects),
+                    "timer state",
+                    "Commit %d on %s did not return is_timer_changed=%s",
+                    id,
+                    groupId,
+                    expectedEffects);
+        }
     }
 
     private boolean describesState(Request request, Response response, String source) {

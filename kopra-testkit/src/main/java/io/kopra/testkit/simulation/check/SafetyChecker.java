@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.check;
 
+import java.util.Arrays;
 import com.google.common.collect.Maps;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Shards;
@@ -72,6 +73,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             this::getLatestRecord,
             (memberId, groupId, accept) -> getChecks(groupId).consensus.isHeld(memberId, accept));
     private final QueueChecker queueChecker = new QueueChecker();
+    private final TimerChecker timerChecker;
     private final Map<String, GroupChecks> checksByGroupId = new HashMap<>();
     private final SortedMap<Long, PendingCall> pendingCalls = new TreeMap<>();
 
@@ -87,6 +89,18 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                 .toList();
         this.resetsByShard = epochsByShard.stream().map(_ -> new ShardResets()).toList();
         this.registry = registry;
+        this.timerChecker = new TimerChecker(() -> computeMajorityMillis(cluster));
+    }
+
+    /** Returns the highest time that a wall clock in each of a majority of the sites has shown. */
+    private static long computeMajorityMillis(SimulatedCluster cluster) {
+        long[] millisBySite = new long[cluster.getSettings().topology().getSiteCount()];
+        for (Machine machine : cluster.getMachines()) {
+            millisBySite[machine.getSite()] =
+                    Math.max(millisBySite[machine.getSite()], machine.getHardware().clock.getHighestWallMillis());
+        }
+        Arrays.sort(millisBySite);
+        return millisBySite[millisBySite.length / 2];
     }
 
     /** A batch does not order its map and its records. A voter's votes count in the older epoch, which is the stricter. */
@@ -337,6 +351,11 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         return getChecks(groupId).history.findPosition(id, findChosenEnd(groupId));
     }
 
+    /** Returns the earliest due time of a pending timer at the group's last chosen position, or 0. */
+    public long findNextDueMillis(String groupId) {
+        return getChecks(groupId).history.getVersion(findChosenEnd(groupId)).findNextDueMillis();
+    }
+
     public boolean hasPendingCalls() {
         return !pendingCalls.isEmpty();
     }
@@ -379,7 +398,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
 
     private GroupChecks getChecks(String groupId) {
         return checksByGroupId.computeIfAbsent(groupId, _ -> {
-            GroupHistory history = new GroupHistory(groupId, registry, queueChecker);
+            GroupHistory history = new GroupHistory(groupId, registry, queueChecker, timerChecker);
             DataOrderChecker dataOrder =
                     new DataOrderChecker(groupId, actionId -> queueChecker.countMessages(groupId, actionId) > 1);
             if (groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX)) {

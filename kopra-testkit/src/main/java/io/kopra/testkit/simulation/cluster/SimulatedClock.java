@@ -35,6 +35,7 @@ public final class SimulatedClock implements Clock {
     private long anchorMonotonicNanos = 1;
     private double rate = 1;
     private long wallOffsetMillis;
+    private long highestEarlierWallMillis;
     private long cpuNanos;
 
     SimulatedClock(Scheduler scheduler) {
@@ -48,7 +49,11 @@ public final class SimulatedClock implements Clock {
 
     @Override
     public long getWallMillis() {
-        return START_WALL_MILLIS + wallOffsetMillis + TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos());
+        return computeTrueWallMillis(scheduler) + wallOffsetMillis;
+    }
+
+    public static long computeTrueWallMillis(Scheduler scheduler) {
+        return START_WALL_MILLIS + TimeUnit.NANOSECONDS.toMillis(scheduler.getNowNanos());
     }
 
     /** A simulated job runs in one step, so the event loop never sees its worker at work. */
@@ -112,7 +117,13 @@ public final class SimulatedClock implements Clock {
         return new Slowdown(anchorMonotonicNanos, getMonotonicNanos(), missedNanos);
     }
 
+    /** Returns the highest time that the wall clock has shown. */
+    public long getHighestWallMillis() {
+        return Math.max(highestEarlierWallMillis, getWallMillis());
+    }
+
     public void stepWallClock(long deltaMillis) {
+        highestEarlierWallMillis = getHighestWallMillis();
         wallOffsetMillis += deltaMillis;
     }
 

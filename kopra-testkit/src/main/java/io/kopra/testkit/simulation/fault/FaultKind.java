@@ -21,6 +21,8 @@ public enum FaultKind {
     FAST_CLOCK(ClockFaults::accelerateClock),
     SLOW_CLOCK(ClockFaults::decelerateClock),
     WALL_CLOCK_STEP(ProcessFaults::stepWallClock),
+    WALL_CLOCK_SKEW(TimerFaults::skewWallClocks),
+    FAILURE_DURING_TIMER_CHANGE(TimerFaults::failTimerLeader),
     PARTITION(NetworkFaults::partitionNetwork),
     PARTIAL_PARTITION(NetworkFaults::cutRandomLinks),
     ONE_WAY_PARTITION(NetworkFaults::partitionOneWay),

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.workload;
 
+import io.kopra.api.proto.TimerChange;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.ConditionalWriteBuilder;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one transaction or queued message does to a group: it applies {@code mutations}, appends its id to the group's
- * {@link Ledger}, and enqueues {@code sends}. Every form of write has these same semantics.
+ * {@link Ledger}, enqueues {@code sends} and makes {@code timerChanges}. Every form of write has these same semantics.
  *
  * @param id unique in the run
  * @param guardKey the action fails, with no effect, while this row exists
@@ -31,11 +32,12 @@ public record Action(
         @Nullable Key guardKey,
         List<Mutation> mutations,
         List<Send> sends,
+        List<TimerChange> timerChanges,
         int paddingBytes,
         long durationNanos) {
     /** A queued message, as a procedure call or else as a conditional write. */
     public record Send(List<String> receiverGroupIds, Action action, boolean isProcedureCall) {
-        QueueMessage encodeMessage() {
+        public QueueMessage encodeMessage() {
             QueueMessage.Builder message = QueueMessage.newBuilder().addAllReceiverGroupIds(receiverGroupIds);
             return isProcedureCall
                     ? message.setProcedureCall(action.encodeProcedureCall()).build()
@@ -70,6 +72,7 @@ public record Action(
         return Writes.newBuilder()
                 .addAllMutations(computeMutations(number))
                 .addAllMessages(sends.stream().map(Send::encodeMessage).toList())
+                .addAllTimerChanges(timerChanges)
                 .build();
     }
 
@@ -86,6 +89,7 @@ public record Action(
             builder.requireAbsent(guardKey);
         }
         sends.forEach(send -> builder.enqueueMessage(send.encodeMessage()));
+        timerChanges.forEach(builder::changeTimer);
         ConditionalWrite.Builder write = builder
                 .addLong(Ledger.COUNT_KEY, 1)
                 .putNumberedRow(Ledger.ROW_PREFIX, 0, encodeLedgerRow())

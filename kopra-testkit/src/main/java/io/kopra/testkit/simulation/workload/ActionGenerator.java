@@ -1,5 +1,12 @@
 package io.kopra.testkit.simulation.workload;
 
+import io.kopra.testkit.simulation.cluster.SimulatedClock;
+import io.kopra.testkit.simulation.cluster.SimulatedCluster;
+import io.kopra.api.TimerChanges;
+import io.kopra.api.proto.TimerChange;
+import io.kopra.api.proto.QueueMessage;
+import java.time.Duration;
+import java.time.Instant;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Counters;
 import io.kopra.api.Key;
@@ -14,20 +21,25 @@ import java.util.List;
 final class ActionGenerator {
     private static final int SCRATCH_ROW_COUNT = 8;
     private static final int MAX_CHAIN_LENGTH = 3;
+    private static final int TIMER_KEY_COUNT = 4;
 
     private final ActionRegistry registry;
     private final SeededRandom random;
     private final List<String> groupIds;
+    private final SimulatedCluster cluster;
     private final long procedureTimeoutNanos;
+    private final double timerProbability;
     private final double sendProbability;
     private final double slowProbability;
     private final int maxPaddingBytes;
 
-    ActionGenerator(ActionRegistry registry, SeededRandom random, List<String> groupIds, long procedureTimeoutNanos) {
+    ActionGenerator(ActionRegistry registry, SeededRandom random, List<String> groupIds, SimulatedCluster cluster) {
         this.registry = registry;
         this.random = random;
         this.groupIds = groupIds;
-        this.procedureTimeoutNanos = procedureTimeoutNanos;
+        this.cluster = cluster;
+        this.procedureTimeoutNanos = cluster.getSettings().timing().procedureTimeout().toNanos();
+        this.timerProbability = random.drawElement(List.of(0.0, 0.0, 0.03, 0.2));
         this.sendProbability = random.drawElement(List.of(0.0, 0.05, 0.2));
         this.slowProbability = random.drawElement(List.of(0.0, 0.0, 0.02));
         this.maxPaddingBytes = random.drawElement(List.of(2, 100, 6_000));
@@ -48,12 +60,50 @@ final class ActionGenerator {
         for (; chainLength > 0 && random.drawChance(probability); probability = 0.3) {
             sends.add(drawSend(chainLength - 1));
         }
-        return registry.createAction(
+        List<TimerChange> timerChanges = new ArrayList<>();
+        for (probability = timerProbability; chainLength > 0 && random.drawChance(probability); probability = 0.3) {
+            timerChanges.add(drawTimerChange(chainLength - 1));
+        }
+        return registry.registerAction(new Action(
+                registry.allocateId(),
                 mayHaveGuard && random.drawChance(0.2) ? drawScratchKey() : null,
                 mutations,
                 sends,
+                timerChanges,
                 (int) random.drawLogUniform(1, maxPaddingBytes),
-                random.drawChance(slowProbability) ? random.nextLong(2 * procedureTimeoutNanos) : 0);
+                random.drawChance(slowProbability) ? random.nextLong(2 * procedureTimeoutNanos) : 0));
+    }
+
+    boolean usesTimers() {
+        return timerProbability > 0;
+    }
+
+    Key drawTimerKey() {
+        return Key.fromElements(random.nextLong(TIMER_KEY_COUNT));
+    }
+
+    /** Most timers are due within the run. Many share a due time, and some are in the past or a day ahead. */
+    private TimerChange drawTimerChange(int chainLength) {
+        if (random.drawChance(0.3)) {
+            return random.drawChance(0.9)
+                    ? TimerChanges.createCancel(drawTimerKey())
+                    : TimerChanges.createResume(drawTimerKey());
+        }
+        long leaseMillis = cluster.getSettings().timing().leaseDuration().toMillis();
+        long nowMillis = SimulatedClock.computeTrueWallMillis(cluster.getScheduler());
+        long dueMillis = switch (random.nextInt(8)) {
+            case 0 -> nowMillis - random.nextLong(leaseMillis);
+            case 1 -> nowMillis + Duration.ofDays(1).toMillis();
+            case 2, 3 -> Math.ceilDiv(nowMillis, 2 * leaseMillis) * 2 * leaseMillis;
+            default -> nowMillis + random.drawLogUniform(1, 15 * leaseMillis);
+        };
+        QueueMessage message = drawSend(chainLength).encodeMessage();
+        return TimerChanges.createSchedule(
+                drawTimerKey(),
+                Instant.ofEpochMilli(dueMillis),
+                random.nextBoolean()
+                        ? message
+                        : message.toBuilder().clearReceiverGroupIds().build());
     }
 
     /** A message with several receivers ends its chain, so that each group receives an action at most once. */

@@ -1,5 +1,9 @@
 package io.kopra.testkit.simulation.workload;
 
+import io.kopra.api.TimerChanges;
+import io.kopra.api.proto.TimerChange;
+import io.kopra.api.proto.Timer;
+import java.time.Instant;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -48,7 +52,17 @@ public final class ActionRegistry implements Procedure {
             List<Action.Send> sends,
             int paddingBytes,
             long durationNanos) {
-        Action action = new Action(allocateId(), guardKey, mutations, sends, paddingBytes, durationNanos);
+        return registerAction(
+                new Action(allocateId(), guardKey, mutations, sends, List.of(), paddingBytes, durationNanos));
+    }
+
+    /** Returns an action that appends to the ledger and makes {@code changes}. */
+    public Action createTimerAction(TimerChange... changes) {
+        return registerAction(new Action(allocateId(), null, List.of(), List.of(), List.of(changes), 0, 0));
+    }
+
+    /** {@code action} must have its id from {@link #allocateId}. */
+    Action registerAction(Action action) {
         actions.put(action.id(), action);
         return action;
     }
@@ -85,9 +99,22 @@ public final class ActionRegistry implements Procedure {
             }
         }
         action.sends().forEach(send -> transaction.enqueueMessage(send.encodeMessage()));
+        action.timerChanges().forEach(change -> applyTimerChange(change, transaction));
         if (isBlocked) {
             throw new IllegalStateException("The guard row exists");
         }
         return Counters.encodeCounter(number);
+    }
+
+    private static void applyTimerChange(TimerChange change, Transaction transaction) {
+        Key timerKey = Key.fromBytes(TimerChanges.getKey(change));
+        if (change.hasSchedule()) {
+            Timer timer = change.getSchedule();
+            transaction.scheduleMessage(timerKey, Instant.ofEpochMilli(timer.getDueMillis()), timer.getMessage());
+        } else if (change.hasCancel()) {
+            transaction.cancelCall(timerKey);
+        } else {
+            transaction.resumeCall(timerKey);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.workload;
 
+import io.kopra.api.Key;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
 import io.kopra.testkit.simulation.cluster.SeededRandom;
 import io.kopra.testkit.simulation.cluster.SimulatedCluster;
@@ -42,7 +43,7 @@ public final class Workload {
                 .mapToObj(index -> "g" + index)
                 .toList();
         this.actionGenerator = new ActionGenerator(
-                registry, random, groupIds, settings.timing().procedureTimeout().toNanos());
+                registry, random, groupIds, cluster);
         List<Integer> sites = settings.topology().listSites();
         for (String groupId : groupIds) {
             targets.add(new Target(
@@ -102,6 +103,14 @@ public final class Workload {
 
     Action drawAction(long knownCount, boolean mayHaveGuard) {
         return actionGenerator.drawAction(knownCount, mayHaveGuard);
+    }
+
+    public boolean usesTimers() {
+        return actionGenerator.usesTimers();
+    }
+
+    Key drawTimerKey() {
+        return actionGenerator.drawTimerKey();
     }
 
     long allocateId() {

@@ -63,6 +63,6 @@ class QueueCheckerTest {
         List<Action.Send> sends = Stream.of(messages)
                 .map(message -> new Action.Send(List.of("g"), message, true))
                 .toList();
-        return new Action(id, null, List.of(), sends, 0, 0);
+        return new Action(id, null, List.of(), sends, List.of(), 0, 0);
     }
 }

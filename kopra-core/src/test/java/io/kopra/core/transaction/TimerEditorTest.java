@@ -1,0 +1,290 @@
+package io.kopra.core.transaction;
+
+import static io.kopra.core.transaction.TestCalls.GROUP_ID;
+import static io.kopra.core.transaction.TestCalls.createCall;
+import static io.kopra.core.transaction.TestCalls.createCommit;
+import static io.kopra.core.transaction.TestCalls.createMessage;
+import static io.kopra.core.transaction.TestCalls.encodeText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.ConditionalWriteBuilder;
+import io.kopra.api.Counters;
+import io.kopra.api.Key;
+import io.kopra.api.TimerChanges;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ConditionalWriteResult;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ExportGroup;
+import io.kopra.api.proto.GroupChunk;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.RestoreChunk;
+import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.TimerChange;
+import io.kopra.api.proto.Writes;
+import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.OutboxMessage;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class TimerEditorTest {
+    private final TestGroup group = new TestGroup(
+            (transaction, argument) -> encodeText(String.valueOf(transaction.cancelCall(Key.fromBytes(argument)))));
+
+    @Test
+    void firesOnlyDueTimersByDueTimeAndThenByKey() {
+        commitChanges(createSchedule("c", 10), createSchedule("b", 20), createSchedule("a", 20), createSchedule("d", 21));
+        long position = group.getPosition();
+
+        assertThat(fireTimers(9)).isZero();
+        assertThat(group.getPosition()).isEqualTo(position);
+        assertThat(fireTimers(20)).isEqualTo(3);
+        assertThat(fireTimers(20)).isZero();
+
+        assertThat(listOutbox()).map(TimerEditorTest::getArgument).containsExactly("c", "a", "b");
+        assertThat(listOutbox().getFirst().getMessage().getReceiverGroupIdsList()).containsExactly(GROUP_ID);
+        assertThat(listTimers()).containsExactly("d@21");
+        assertThat(group.state.getTimers().getNextDueMillis()).isEqualTo(21);
+    }
+
+    @Test
+    void limitsEachFiringAndLeavesNoRowAfterTheLast() {
+        int timerCount = TimerEditor.MAX_FIRED_MESSAGES + 1;
+        commitChanges(IntStream.range(0, timerCount)
+                .mapToObj(index -> createSchedule("t" + index, 5))
+                .toArray(TimerChange[]::new));
+
+        assertThat(List.of(fireTimers(5), fireTimers(5))).containsExactly(timerCount - 1L, 1L);
+
+        assertThat(listOutbox()).hasSize(timerCount);
+        assertNoTimerRows();
+    }
+
+    @Test
+    void scheduleReplacesTheTimerWithItsKey() {
+        commitChanges(createSchedule("a", 10), createSchedule("b", 30));
+        commitChanges(createSchedule("a", 20), createSchedule("a", 40));
+
+        assertThat(group.state.getTimers().getNextDueMillis()).isEqualTo(30);
+        assertThat(fireTimers(39)).isEqualTo(1);
+        assertThat(listTimers()).containsExactly("a@40");
+    }
+
+    @Test
+    void cancelReportsWhetherItPreventedTheCall() {
+        commitChanges(createSchedule("fired", 10), createSchedule("a", 20), createSchedule("b", 20));
+        fireTimers(10);
+
+        assertThat(Stream.of("fired", "a", "a").map(this::cancelInProcedure)).containsExactly("false", "true", "false");
+        Response response = group.submitCall(createCall(createCommit()
+                .setConditionalWrite(new ConditionalWriteBuilder()
+                        .changeTimer(TimerChanges.createCancel(Key.fromText("b")))
+                        .changeTimer(TimerChanges.createCancel(Key.fromText("b")))
+                        .build())));
+
+        assertThat(StoredMessages.parseMessage(ConditionalWriteResult.parser(), response.getResult())
+                        .getIsTimerChangedList())
+                .containsExactly(true, false);
+        assertThat(fireTimers(99)).isZero();
+        assertNoTimerRows();
+    }
+
+    @Test
+    void firingMakesACancelThatReadTheTimerStale() {
+        Response scheduled = commitChanges(createSchedule("a", 10));
+        fireTimers(10);
+
+        Response cancel = group.submitCall(createCall(createChanges(TimerChanges.createCancel(Key.fromText("a")))
+                .setBasePosition(scheduled.getPosition())
+                .setHistoryId(scheduled.getHistoryId())));
+
+        assertThat(cancel.getError().getCode()).isEqualTo(ErrorCode.STALE_POSITION);
+    }
+
+    @Test
+    void timerKeepsThePrefixOfItsScheduler() {
+        TimerChange outside = TimerChanges.createSchedule(
+                Key.fromText("a"), Instant.ofEpochMilli(10), createMessage("a", List.of("other/group")));
+
+        assertThat(commitWithPrefix("tenant/", outside).getError().getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+        assertNoTimerRows();
+
+        commitWithPrefix("tenant/", createSchedule("a", 10));
+        fireTimers(10);
+
+        assertThat(listOutbox().getFirst().getAuthority().getGroupPrefix()).isEqualTo("tenant/");
+        assertThat(listOutbox().getFirst().getAuthority().getIsPrivileged()).isFalse();
+    }
+
+    @Test
+    void deletionRemovesTimersAndAScheduleRecreatesTheGroup() {
+        commitChanges(createSchedule("a", 10));
+        group.submitCall(createCall(TestCalls.createGroupDelete()));
+
+        assertNoTimerRows();
+        assertThat(fireTimers(10)).isZero();
+        commitChanges(TimerChanges.createCancel(Key.fromText("a")));
+        assertThat(group.state.getIsDeleted()).isTrue();
+        commitChanges(createSchedule("b", 10));
+        assertThat(group.state.getIsDeleted()).isFalse();
+    }
+
+    @Test
+    void restoreOfOneGroupReplacesItsTimersBySuspendedOnes() {
+        commitChanges(createSchedule("sent", 10), createSchedule("unsent", 20));
+        RestoreChunk.Builder backup = createBackup();
+        fireTimers(10);
+        commitChanges(createSchedule("later", 30));
+
+        assertThat(group.restoreBackup(backup).hasError()).isFalse();
+
+        assertThat(listTimers()).containsExactly("sent@10 suspended", "unsent@20 suspended");
+        assertThat(fireTimers(99)).isZero();
+        commitChanges(TimerChanges.createResume(Key.fromText("unsent")));
+        assertThat(fireTimers(99)).isEqualTo(1);
+        assertThat(listOutbox()).map(TimerEditorTest::getArgument).containsExactly("sent", "unsent");
+        assertThat(cancelInProcedure("sent")).isEqualTo("true");
+        assertThat(listTimers()).isEmpty();
+    }
+
+    @Test
+    void resumedTimerHasTheNarrowerPrefixOfItsSchedulerAndItsResumer() {
+        commitWithPrefix("tenant/", createSchedule("narrow", 10));
+        commitChanges(createSchedule("wide", 20));
+        group.restoreBackup(createBackup());
+
+        commitChanges(TimerChanges.createResume(Key.fromText("narrow")));
+        commitWithPrefix(GROUP_ID, TimerChanges.createResume(Key.fromText("wide")));
+        fireTimers(20);
+
+        assertThat(listOutbox()).map(message -> message.getAuthority().getGroupPrefix()).containsExactly("tenant/", GROUP_ID);
+    }
+
+    @Test
+    void stagedTimersStayInvisibleAndEndWithTheirRestore() {
+        commitChanges(createSchedule("a", 10));
+        RestoreChunk.Builder firstChunk = createBackup().setRestoreId(1).setIsLast(false);
+        commitChanges(TimerChanges.createCancel(Key.fromText("a")));
+
+        assertThat(group.restoreBackup(firstChunk).hasError()).isFalse();
+        assertThat(listTimers()).isEmpty();
+        assertThat(group.restoreBackup(firstChunk.clone().setChunkIndex(1)).getError().getMessage())
+                .contains("more than once");
+        group.restoreBackup(RestoreChunk.newBuilder().setDiscardsStagedRows(true));
+
+        assertNoTimerRows();
+    }
+
+    @Test
+    void malformedTimerRowIsRefused() {
+        commitChanges(createSchedule("a", 10));
+        for (ByteString value : List.of(ByteString.EMPTY, encodeText("\u0007"))) {
+            RestoreChunk.Builder backup = createBackup();
+            backup.getTimerRowsBuilder(0).setValue(value);
+
+            assertThat(group.restoreBackup(backup).getError().getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
+        }
+        assertThat(listTimers()).containsExactly("a@10");
+    }
+
+    @Test
+    void namedTransactionThatScheduledATimerDoesNotRunAgainAfterARestore() {
+        group.submitCall(createCall(TestCalls.createPut("k", "v")));
+        RestoreChunk.Builder backup = createBackup();
+        Call schedule = TestCalls.createNamedCall("send-later", createChanges(createSchedule("a", 10)));
+        group.submitCall(schedule);
+        fireTimers(10);
+        group.restoreBackup(backup);
+
+        assertThat(group.submitCall(schedule).getError().getCode()).isEqualTo(ErrorCode.TRANSACTION_UNDONE);
+    }
+
+    @Test
+    void onlyACancelProceedsOnAFullDisk() {
+        assertThat(Evaluator.isDeleteOnly(createCall(createChanges(TimerChanges.createCancel(Key.fromText("a"))))))
+                .isTrue();
+        assertThat(Evaluator.isDeleteOnly(createCall(createChanges(createSchedule("a", 1)))))
+                .isFalse();
+    }
+
+    @Test
+    void groupWithoutTimersReadsNoRowForACancel() {
+        CommitRequest.Builder commit =
+                TestCalls.createProcedureCommit("a").setTransactionId(TestCalls.createId(TestGroup.START_MILLIS + 1));
+
+        assertThat(group.submitCall(createCall(commit)).getResult().toStringUtf8()).isEqualTo("false");
+        assertThat(group.readCount).isZero();
+    }
+
+    private static TimerChange createSchedule(String name, long dueMillis) {
+        return TimerChanges.createSchedule(
+                Key.fromText(name), Instant.ofEpochMilli(dueMillis), createMessage(name, List.of()));
+    }
+
+    private static CommitRequest.Builder createChanges(TimerChange... changes) {
+        return createCommit().setWrites(Writes.newBuilder().addAllTimerChanges(List.of(changes)));
+    }
+
+    private Response commitChanges(TimerChange... changes) {
+        Response response = group.submitCall(createCall(createChanges(changes)));
+        assertThat(response.hasError()).as("%s", response).isFalse();
+        return response;
+    }
+
+    private Response commitWithPrefix(String groupPrefix, TimerChange change) {
+        return group.submitCall(createCall(createChanges(change)).toBuilder()
+                .setGroupPrefix(groupPrefix)
+                .build());
+    }
+
+    private String cancelInProcedure(String name) {
+        return group.submitCall(createCall(TestCalls.createProcedureCommit(name)))
+                .getResult()
+                .toStringUtf8();
+    }
+
+    private long fireTimers(long confirmedMillis) {
+        Call.Builder call = Call.newBuilder().setIsPrivileged(true);
+        call.getRequestBuilder().setGroupId(GROUP_ID);
+        call.getTimerFiringBuilder().setConfirmedMillis(confirmedMillis);
+        return Counters.decodeCounter(group.submitCall(call.build()).getResult());
+    }
+
+    private RestoreChunk.Builder createBackup() {
+        ByteString chunk = group.executeQuery(Query.newBuilder().setExportGroup(ExportGroup.getDefaultInstance()))
+                .getValue();
+        return group.createBackup()
+                .addAllTimerRows(
+                        StoredMessages.parseMessage(GroupChunk.parser(), chunk).getTimerRowsList());
+    }
+
+    private List<String> listTimers() {
+        return group.executeQuery(Query.newBuilder().setScanTimers(Scan.getDefaultInstance())).getRowsList().stream()
+                .map(row -> TimerChanges.parseTimer(row.getValue()))
+                .map(timer -> timer.getKey().toStringUtf8() + "@" + timer.getDueMillis()
+                        + (timer.getIsSuspended() ? " suspended" : ""))
+                .toList();
+    }
+
+    private List<OutboxMessage> listOutbox() {
+        return group.listStoredRows(RowSpace.OUTBOX_MESSAGES).stream()
+                .map(row -> StoredMessages.parseMessage(OutboxMessage.parser(), row.getValue()))
+                .toList();
+    }
+
+    private static String getArgument(OutboxMessage message) {
+        return message.getMessage().getProcedureCall().getArgument().toStringUtf8();
+    }
+
+    private void assertNoTimerRows() {
+        assertThat(Stream.of(RowSpace.TIMERS, RowSpace.TIMERS_ALTERNATE, RowSpace.DUE_TIMES, RowSpace.DUE_TIMES_ALTERNATE)
+                        .flatMap(space -> group.listStoredRows(space).stream()))
+                .isEmpty();
+        assertThat(group.state.hasTimers() || group.state.hasStagedTimers()).isFalse();
+    }
+}

@@ -1,0 +1,157 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
+import static io.kopra.testkit.simulation.ScriptedCluster.E;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.Key;
+import io.kopra.api.TimerChanges;
+import io.kopra.api.proto.Request;
+import io.kopra.testkit.simulation.cluster.SimulatedClock;
+import io.kopra.testkit.simulation.workload.Action;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The safety checks fail any of these tests in which a timer fires early or twice. */
+class TimerScenarioTest {
+    private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+    private static final long MAX_DELAY_MILLIS = 1_000;
+
+    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+
+    private record ScheduledCall(String groupId, long dueMillis, Action action) {}
+
+    @Test
+    void timerFiresWithinASecond() {
+        assertPunctual(scheduleCall(GROUP_ID, 5_000));
+        script.auditCluster();
+    }
+
+    @Test
+    void successorFiresWithinASecondAfterTheLeadersLoss() {
+        ScheduledCall call = scheduleCall(GROUP_ID, 6_000);
+        script.runFor(LEASE_NANOS / 2);
+        Runnable restart = script.getMachine(A).cutPower();
+
+        assertPunctual(call);
+        restart.run();
+        script.auditCluster();
+    }
+
+    @Test
+    void timerFiresAfterARestartOfAllNodes() {
+        ScheduledCall call = scheduleCall(GROUP_ID, 30_000);
+        script.cluster.getMachines().stream()
+                .map(machine -> machine.cutPower())
+                .toList()
+                .forEach(Runnable::run);
+
+        assertPunctual(call);
+        script.auditCluster();
+    }
+
+    @Test
+    void minorityOfWrongClocksChangesNothing() {
+        for (long deltaMillis : List.of(HOUR_MILLIS, -HOUR_MILLIS)) {
+            ScheduledCall call = scheduleCall(GROUP_ID, 5_000);
+            List.of(A, B).forEach(site -> script.getHardware(site).clock.stepWallClock(deltaMillis));
+
+            assertPunctual(call);
+            List.of(A, B).forEach(site -> script.getHardware(site).clock.stepWallClock(-deltaMillis));
+        }
+    }
+
+    @Test
+    void fastMonotonicClockOfTheLeaderFiresNothingEarly() {
+        ScheduledCall call = scheduleCall(GROUP_ID, 5_000);
+        script.getHardware(A).clock.addRateFactor(2);
+
+        assertPunctual(call);
+    }
+
+    @Test
+    void wrongClocksOfDifferentTimesFormNoMajority() {
+        ScheduledCall call = scheduleCall(GROUP_ID, 20_000);
+        List.of(D, E).forEach(site -> script.getHardware(site).clock.stepWallClock(HOUR_MILLIS));
+        script.runFor(LEASE_NANOS);
+        script.isolateSites(D, E);
+        List.of(D, E).forEach(site -> script.getHardware(site).clock.stepWallClock(-HOUR_MILLIS));
+        script.runFor(2 * LEASE_NANOS);
+        script.getHardware(C).clock.stepWallClock(HOUR_MILLIS);
+
+        assertPunctual(call);
+    }
+
+    /** A queue keeps 250 groups on the heap in this cluster. */
+    @Test
+    void moreDueGroupsThanTheWindowHoldsAllFireAfterARestart() {
+        List<String> groupIds = ScriptedCluster.listGroupIds(600);
+        script.createGroups(groupIds);
+        long dueMillis = getNowMillis() + 15_000;
+        List<ScheduledCall> calls =
+                groupIds.stream().map(groupId -> createCall(groupId, dueMillis)).toList();
+        script.awaitSuccesses(
+                calls.stream().map(call -> script.execute(A, createSchedule(call))).toList());
+        script.runFor(LEASE_NANOS);
+        script.getMachine(A).killProcess().run();
+
+        calls.forEach(this::awaitDelayMillis);
+
+        assertThat(getNowMillis() - dueMillis).isLessThan(3_000);
+        assertThat(IntStream.rangeClosed(A, E).mapToLong(site -> script.getCounter(site, "fired_timers")).sum())
+                .isEqualTo(groupIds.size());
+    }
+
+    @Test
+    void pendingTimerCausesNoGroupMessage() {
+        scheduleCall(GROUP_ID, 2 * HOUR_MILLIS);
+        script.runFor(2 * LEASE_NANOS);
+        script.sentMessages.clear();
+
+        script.runFor(5 * LEASE_NANOS);
+
+        assertThat(script.sentMessages).isEmpty();
+    }
+
+    private long getNowMillis() {
+        return SimulatedClock.computeTrueWallMillis(script.cluster.getScheduler());
+    }
+
+    private ScheduledCall createCall(String groupId, long dueMillis) {
+        return new ScheduledCall(groupId, dueMillis, script.testbed.registry().createAction());
+    }
+
+    private Request createSchedule(ScheduledCall call) {
+        return script.createWrite(
+                call.groupId,
+                script.testbed
+                        .registry()
+                        .createTimerAction(TimerChanges.createSchedule(
+                                Key.fromText("timer"),
+                                Instant.ofEpochMilli(call.dueMillis),
+                                new Action.Send(List.of(), call.action, true).encodeMessage())));
+    }
+
+    private ScheduledCall scheduleCall(String groupId, long delayMillis) {
+        ScheduledCall call = createCall(groupId, getNowMillis() + delayMillis);
+        script.awaitSuccesses(List.of(script.execute(A, createSchedule(call))));
+        return call;
+    }
+
+    private long awaitDelayMillis(ScheduledCall call) {
+        script.runUntil(() -> script.testbed.checker().findPosition(call.groupId, call.action.id()) != 0);
+        return getNowMillis() - call.dueMillis;
+    }
+
+    private void assertPunctual(ScheduledCall call) {
+        assertThat(awaitDelayMillis(call)).isBetween(0L, MAX_DELAY_MILLIS);
+    }
+}

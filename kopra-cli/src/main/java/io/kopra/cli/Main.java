@@ -1,5 +1,6 @@
 package io.kopra.cli;
 
+import io.kopra.cli.command.BenchTimersCommand;
 import io.kopra.cli.command.TimerCommand;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.kopra.cli.command.BackupCommand;
@@ -84,6 +85,7 @@ public final class Main {
             BenchMergeCommand.class,
             BenchCostsCommand.class,
             BenchStoreCommand.class,
+            BenchTimersCommand.class,
             BenchProtocolCommand.class,
             VerifyCommand.class,
             CreateCacheCommand.class);

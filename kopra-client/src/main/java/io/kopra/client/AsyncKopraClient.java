@@ -211,6 +211,14 @@ public final class AsyncKopraClient implements AutoCloseable {
                 .thenApply(response -> TimerPage.parsePage(response.getResults(0)));
     }
 
+    /**
+     * Resumes the suspended timers whose keys are in {@code range}, with one commit for each page, and returns their count. A
+     * failure may leave some suspended, and the call may be repeated. {@code timeout} applies to each request.
+     */
+    public CompletableFuture<Long> resumeTimers(String groupId, KeyRange range, Duration timeout) {
+        return new TimerResumer(this, groupId, timeout).resumeRange(range, 0);
+    }
+
     /** Lists one page of the group's dead letters. {@code afterId} is the last id of the previous page, or empty. */
     public CompletableFuture<DeadLetterPage> listDeadLetters(String groupId, ByteString afterId, Duration timeout) {
         return executeQuery(groupId, DeadLetterPage.createQuery(afterId), ReadMode.CURRENT, timeout)

@@ -1,5 +1,7 @@
 package io.kopra.cli.command;
 
+import io.kopra.api.proto.Timer;
+import io.kopra.api.KeyRanges;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.gson.JsonObject;
@@ -122,11 +124,16 @@ final class BackupRestoreCommand implements KopraCommand {
             }
             String target = Objects.requireNonNullElse(targetGroupId, groupId);
             long position = restorer.restoreGroup(runId, groupId, target);
+            boolean hasTimers = client.listTimers(target, KeyRanges.ALL_KEYS, options.connection.getTimeout())
+                    .timers()
+                    .stream()
+                    .anyMatch(Timer::getIsSuspended);
             return createResult(
                     backup,
                     runId,
-                    Map.of("group_id", target, "position", position),
-                    "Restored %s at position %d".formatted(Text.escapeText(target), position));
+                    Map.of("group_id", target, "position", position, "has_suspended_timers", hasTimers),
+                    "Restored %s at position %d".formatted(Text.escapeText(target), position)
+                            + (hasTimers ? ". Its timers are suspended; see `kopra timer list` and `kopra timer resume-all`" : ""));
         } catch (KopraException exception) {
             if (exception.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
                 throw exception;

@@ -1,5 +1,6 @@
 package io.kopra.cli.command;
 
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.gson.JsonArray;
@@ -43,7 +44,8 @@ import picocli.CommandLine.Parameters;
             TimerCommand.SetTimer.class,
             TimerCommand.ListTimers.class,
             TimerCommand.Cancel.class,
-            TimerCommand.Resume.class
+            TimerCommand.Resume.class,
+            TimerCommand.ResumeAll.class
         })
 public final class TimerCommand {
     /** A write of one named timer. */
@@ -202,6 +204,31 @@ public final class TimerCommand {
         @Override
         String describeReturnValue(CommitOutcome.Committed committed, JsonObject json) {
             return describeChange(committed, json, "is_resumed", "resumed", "there is no such suspended timer");
+        }
+    }
+
+    @Command(name = "resume-all", description = "Resume a group's suspended timers, whose calls may already have run.")
+    static final class ResumeAll implements KopraCommand {
+        @Mixin
+        ConnectionOptions connection = new ConnectionOptions();
+
+        @Mixin
+        DataEncoding encoding = new DataEncoding();
+
+        @Parameters(paramLabel = "GROUP")
+        String groupId = "";
+
+        @Option(names = "--prefix", paramLabel = "PREFIX", description = "Only the timers whose names start with this.")
+        String prefix = "";
+
+        @Override
+        public CommandResult runCommand(Terminal terminal) throws Exception {
+            KeyRange range = KeyRanges.createPrefixRange(encoding.parseBytes(prefix));
+            try (AsyncKopraClient client = connection.openClient()) {
+                long resumedCount = client.resumeTimers(groupId, range, connection.getTimeout()).get();
+                return CommandResult.createSuccess(
+                        Map.of("resumed_count", resumedCount), "resumed %,d timers".formatted(resumedCount));
+            }
         }
     }
 

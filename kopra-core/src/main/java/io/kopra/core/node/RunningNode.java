@@ -123,7 +123,7 @@ final class RunningNode implements Membership.Host {
                 recovered,
                 peerRecords,
                 isFirstRun ? 0 : nodeRecord.getMaxLeaseNanos(),
-                new Evaluator(runtime.settings().timing(), procedures));
+                new Evaluator(runtime.settings().timing(), procedures, runtime.clusterVersion()::isAtLeast));
         listingCheckpoints = new HeaderCheckpoints(topology, replicas);
         membership = new Membership(
                 runtime,

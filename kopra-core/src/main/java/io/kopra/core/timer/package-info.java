@@ -1,5 +1,3 @@
 /** Finds the groups whose timers are due, and has their leaders fire them. {@code transaction.TimerEditor} is the replicated part. */
-@NullMarked
 package io.kopra.core.timer;
 
-import org.jspecify.annotations.NullMarked;

@@ -97,6 +97,10 @@ final class EntryBuilder {
         hasScheduledTimer = true;
     }
 
+    boolean usesTimers() {
+        return hasScheduledTimer || state.hasTimers() || state.hasStagedTimers();
+    }
+
     /** Returns whether the entry enqueues or schedules a message, whose effects a restore of this group would not undo. */
     boolean hasMessages() {
         return hasScheduledTimer || state.getOutboxMessageCount() > context.state().getOutboxMessageCount();

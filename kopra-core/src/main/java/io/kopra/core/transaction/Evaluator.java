@@ -1,5 +1,8 @@
 package io.kopra.core.transaction;
 
+import io.kopra.core.runtime.ClusterVersionGate;
+import io.kopra.core.model.ClusterVersions;
+import java.util.function.IntPredicate;
 import io.kopra.api.proto.TimerChange;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
@@ -44,8 +47,11 @@ public final class Evaluator {
 
     private final TransactionRecords transactionRecords;
     private final ActionExecutor actionExecutor;
+    private final IntPredicate isVersionEnabled;
 
-    public Evaluator(NodeSettings.Timing timing, ActiveProcedures procedures) {
+    /** {@code isVersionEnabled} is {@link ClusterVersionGate#isAtLeast}. */
+    public Evaluator(NodeSettings.Timing timing, ActiveProcedures procedures, IntPredicate isVersionEnabled) {
+        this.isVersionEnabled = isVersionEnabled;
         this.transactionRecords = new TransactionRecords(timing.deduplicationWindow());
         this.actionExecutor = new ActionExecutor(procedures);
     }
@@ -202,7 +208,7 @@ public final class Evaluator {
                     ActionExecutor.applyWrites(
                             decodeWrites(call.getEncodedWrites(index)), Authorities.getAuthority(call), entry);
                 }
-                entry.finishUserMutations();
+                finishAction(entry);
                 response.setResult(result);
             } catch (KopraException exception) {
                 entry = new EntryBuilder(context, call);
@@ -229,6 +235,19 @@ public final class Evaluator {
         return entry.getState().getLastDeletion().getPosition() == recordedResponse.getPosition()
                 ? buildDeletion(entry, recordedResponse)
                 : entry.buildAppend(recordedResponse);
+    }
+
+    /** May refuse the action. A refusal for the cluster version is retryable, so the id can commit after the upgrade. */
+    private void finishAction(EntryBuilder entry) {
+        entry.finishUserMutations();
+        if (entry.usesTimers() && !isVersionEnabled.test(ClusterVersions.TIMERS)) {
+            throw new KopraException(KopraException.createError(
+                            ErrorCode.INVALID_REQUEST,
+                            ClusterVersionGate.describeRequirement(ClusterVersions.TIMERS, "A timer"))
+                    .toBuilder()
+                    .setIsRetryable(true)
+                    .build());
+        }
     }
 
     /**
@@ -292,7 +311,7 @@ public final class Evaluator {
         if (error == null) {
             try {
                 actionExecutor.executeMessage(message, groupId, delivery.getAuthority(), entry);
-                entry.finishUserMutations();
+                finishAction(entry);
             } catch (KopraException exception) {
                 entry = new EntryBuilder(context, call);
                 error = exception.getError();

@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import io.kopra.core.model.ClusterVersions;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.KeyRanges;
@@ -47,6 +48,7 @@ public final class TestGroup implements RowReader {
     public GroupState state = GroupState.getDefaultInstance();
     public EvaluationContext.Proposer proposer = new EvaluationContext.Proposer(0, 0, 0);
     public long wallMillis = START_MILLIS;
+    public int clusterVersion = ClusterVersions.TIMERS;
     public int readCount;
     public RuntimeException readFailure;
     public long reservedBytes;
@@ -70,7 +72,7 @@ public final class TestGroup implements RowReader {
         };
         evaluator = new Evaluator(
                 NodeSettings.Timing.DEFAULT,
-                new ActiveProcedures(_ -> Map.of(procedure.getName(), procedure), ProcedureState.getDefaultInstance()));
+                new ActiveProcedures(_ -> Map.of(procedure.getName(), procedure), ProcedureState.getDefaultInstance()), version -> version <= clusterVersion);
     }
 
     public long getPosition() {

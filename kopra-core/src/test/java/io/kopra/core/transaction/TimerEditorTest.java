@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import io.kopra.core.proto.Effects;
 import static io.kopra.core.transaction.TestCalls.GROUP_ID;
 import static io.kopra.core.transaction.TestCalls.createCall;
 import static io.kopra.core.transaction.TestCalls.createCommit;
@@ -202,6 +203,29 @@ class TimerEditorTest {
         group.restoreBackup(backup);
 
         assertThat(group.submitCall(schedule).getError().getCode()).isEqualTo(ErrorCode.TRANSACTION_UNDONE);
+    }
+
+    @Test
+    void clusterVersion1StoresNoTimer() {
+        commitChanges(createSchedule("a", 10));
+        RestoreChunk.Builder backup = createBackup();
+        commitChanges(TimerChanges.createCancel(Key.fromText("a")));
+        group.log.replaceAll(_ -> Effects.getDefaultInstance());
+        group.clusterVersion = 1;
+
+        List<Response> responses = List.of(
+                group.submitCall(createCall(createChanges(createSchedule("a", 10)))),
+                group.submitCall(
+                        createCall(createChanges(createSchedule("a", 10), TimerChanges.createCancel(Key.fromText("a"))))),
+                group.restoreBackup(backup.clone().setIsLast(false)),
+                group.restoreBackup(backup));
+
+        assertThat(responses).allSatisfy(response -> {
+            assertThat(response.getError().getMessage()).contains("kopra upgrade finalize");
+            assertThat(response.getError().getIsRetryable()).isTrue();
+        });
+        assertThat(cancelInProcedure("a")).isEqualTo("false");
+        assertThat(group.log).flatMap(Effects::getMutationsList).noneMatch(RowSpace::isTimerMutation);
     }
 
     @Test

@@ -1,8 +1,5 @@
 package io.kopra.api;
 
-import io.kopra.api.proto.TimerChange;
-import io.kopra.api.proto.Timer;
-import java.time.Instant;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ErrorCode;
@@ -11,7 +8,10 @@ import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.Timer;
+import io.kopra.api.proto.TimerChange;
 import io.kopra.api.proto.Writes;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -195,7 +195,13 @@ public final class BufferedTransaction implements Transaction {
     }
 
     private void checkTotals() {
-        Limits.checkLimit("The field count of the queued conditional writes", messageFieldCount + timers.getFieldCount(), Limits.MAX_FIELDS);
-        RequestValidator.checkTotals(buffer.getMutationCount(), receiverCount + timers.getMessageCount(), buffer.getByteCount() + messageBytes + timers.getByteCount());
+        Limits.checkLimit(
+                "The field count of the queued conditional writes",
+                messageFieldCount + timers.getFieldCount(),
+                Limits.MAX_FIELDS);
+        RequestValidator.checkTotals(
+                buffer.getMutationCount(),
+                receiverCount + timers.getMessageCount(),
+                buffer.getByteCount() + messageBytes + timers.getByteCount());
     }
 }

@@ -1,6 +1,5 @@
 package io.kopra.api;
 
-import io.kopra.api.proto.TimerChange;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Add;
 import io.kopra.api.proto.Condition;
@@ -10,6 +9,7 @@ import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Step;
 import io.kopra.api.proto.TemplatePart;
 import io.kopra.api.proto.TemplatePut;
+import io.kopra.api.proto.TimerChange;
 import java.util.List;
 
 /**

@@ -1,9 +1,9 @@
 package io.kopra.api;
 
-import java.time.Instant;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import java.time.Duration;
+import java.time.Instant;
 
 /** The size limits of requests. A request past a limit is refused with {@code LIMIT_EXCEEDED}. */
 public final class Limits {

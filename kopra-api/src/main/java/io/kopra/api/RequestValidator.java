@@ -1,7 +1,5 @@
 package io.kopra.api;
 
-import io.kopra.api.proto.TimerChange;
-import io.kopra.api.proto.Timer;
 import static io.kopra.api.Limits.checkLimit;
 
 import com.google.protobuf.ByteString;
@@ -22,6 +20,8 @@ import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Step;
 import io.kopra.api.proto.TemplatePart;
+import io.kopra.api.proto.Timer;
+import io.kopra.api.proto.TimerChange;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.api.proto.Writes;
 import java.nio.charset.StandardCharsets;
@@ -133,7 +133,8 @@ public final class RequestValidator {
         if (timer.getIsSuspended()) {
             throw createInvalidException("A scheduled timer must not have is_suspended");
         }
-        checkLimit("Timer message size in bytes", timer.getMessage().getSerializedSize(), Limits.MAX_TIMER_MESSAGE_BYTES);
+        checkLimit(
+                "Timer message size in bytes", timer.getMessage().getSerializedSize(), Limits.MAX_TIMER_MESSAGE_BYTES);
         validateMessageContent(timer.getMessage(), depth);
     }
 

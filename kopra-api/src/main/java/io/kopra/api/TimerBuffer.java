@@ -29,7 +29,9 @@ final class TimerBuffer implements TimerReader {
             case CANCEL -> null;
             case RESUME -> {
                 Timer timer = base.getTimer(timerKey);
-                yield timer == null ? null : timer.toBuilder().clearIsSuspended().build();
+                yield timer == null
+                        ? null
+                        : timer.toBuilder().clearIsSuspended().build();
             }
             case KIND_NOT_SET -> base.getTimer(timerKey);
         };

@@ -1,12 +1,12 @@
 package io.kopra.api;
 
-import org.jspecify.annotations.Nullable;
-import io.kopra.api.proto.Timer;
-import io.kopra.api.proto.ConditionalWrite;
-import java.time.Instant;
 import com.google.protobuf.ByteString;
+import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.QueueMessage;
+import io.kopra.api.proto.Timer;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes of one group that commit atomically. Reads see the transaction's own writes. A write past one of

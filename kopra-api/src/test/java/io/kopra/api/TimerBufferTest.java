@@ -61,12 +61,15 @@ class TimerBufferTest {
     @Test
     void invalidTimersAreRefused() {
         for (Instant dueTime : List.of(Instant.MIN, Instant.EPOCH, Limits.MAX_DUE_TIME.plusNanos(1), Instant.MAX)) {
-            assertRefused(() -> transaction.scheduleCall(NEW_KEY, dueTime, "p", ByteString.EMPTY), ErrorCode.INVALID_REQUEST);
+            assertRefused(
+                    () -> transaction.scheduleCall(NEW_KEY, dueTime, "p", ByteString.EMPTY), ErrorCode.INVALID_REQUEST);
         }
-        assertRefused(() -> transaction.scheduleCall(NEW_KEY, DUE_TIME, "", ByteString.EMPTY), ErrorCode.INVALID_REQUEST);
+        assertRefused(
+                () -> transaction.scheduleCall(NEW_KEY, DUE_TIME, "", ByteString.EMPTY), ErrorCode.INVALID_REQUEST);
         assertRefused(() -> transaction.applyTimerChange(TimerChange.getDefaultInstance()), ErrorCode.INVALID_REQUEST);
         assertRefused(
-                () -> transaction.scheduleCall(NEW_KEY, DUE_TIME, "p", ByteString.copyFrom(new byte[Limits.MAX_TIMER_MESSAGE_BYTES])),
+                () -> transaction.scheduleCall(
+                        NEW_KEY, DUE_TIME, "p", ByteString.copyFrom(new byte[Limits.MAX_TIMER_MESSAGE_BYTES])),
                 ErrorCode.LIMIT_EXCEEDED);
         assertRefused(
                 () -> transaction.cancelCall(Key.fromText("k".repeat(Limits.MAX_TIMER_KEY_BYTES + 1))),

@@ -1,7 +1,5 @@
 package io.kopra.cli;
 
-import io.kopra.cli.command.BenchTimersCommand;
-import io.kopra.cli.command.TimerCommand;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.kopra.cli.command.BackupCommand;
 import io.kopra.cli.command.BenchCommand;
@@ -9,6 +7,7 @@ import io.kopra.cli.command.BenchCostsCommand;
 import io.kopra.cli.command.BenchMergeCommand;
 import io.kopra.cli.command.BenchProtocolCommand;
 import io.kopra.cli.command.BenchStoreCommand;
+import io.kopra.cli.command.BenchTimersCommand;
 import io.kopra.cli.command.CallCommand;
 import io.kopra.cli.command.CertCommand;
 import io.kopra.cli.command.ClusterCommand;
@@ -31,6 +30,7 @@ import io.kopra.cli.command.ScanCommand;
 import io.kopra.cli.command.SiteCommand;
 import io.kopra.cli.command.StartCommand;
 import io.kopra.cli.command.StatusCommand;
+import io.kopra.cli.command.TimerCommand;
 import io.kopra.cli.command.UpgradeCommand;
 import io.kopra.cli.command.VerifyCommand;
 import io.kopra.cli.command.WatchCommand;

@@ -1,6 +1,5 @@
 package io.kopra.client;
 
-import io.kopra.api.proto.KeyRange;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
@@ -11,6 +10,7 @@ import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.DeleteGroup;
+import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.ProcedureCall;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.ReadRequest;
@@ -206,7 +206,9 @@ public final class AsyncKopraClient implements AutoCloseable {
 
     /** Lists one page of the group's pending and suspended timers whose keys are in {@code range}. */
     public CompletableFuture<TimerPage> listTimers(String groupId, KeyRange range, Duration timeout) {
-        Query query = Query.newBuilder().setScanTimers(Scan.newBuilder().setRange(range)).build();
+        Query query = Query.newBuilder()
+                .setScanTimers(Scan.newBuilder().setRange(range))
+                .build();
         return executeQuery(groupId, query, ReadMode.CURRENT, timeout)
                 .thenApply(response -> TimerPage.parsePage(response.getResults(0)));
     }

@@ -1,6 +1,5 @@
 package io.kopra.client;
 
-import io.kopra.api.proto.KeyRange;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.KopraException;
@@ -10,6 +9,7 @@ import io.kopra.api.Transaction;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ConditionalWrite;
+import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;

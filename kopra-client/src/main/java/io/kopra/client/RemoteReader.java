@@ -1,14 +1,13 @@
 package io.kopra.client;
 
-import io.kopra.api.TimerReader;
-import io.kopra.api.TimerChanges;
-import io.kopra.api.proto.Timer;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.ReadVersion;
 import io.kopra.api.RowReader;
+import io.kopra.api.TimerChanges;
+import io.kopra.api.TimerReader;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Query;
@@ -16,6 +15,7 @@ import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.Timer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -89,7 +89,8 @@ final class RemoteReader implements RowReader, TimerReader {
     @Override
     public @Nullable Timer getTimer(ByteString timerKey) {
         return TimerChanges.extractTimer(
-                readResults(List.of(Query.newBuilder().setGetTimer(timerKey).build())).get(0));
+                readResults(List.of(Query.newBuilder().setGetTimer(timerKey).build()))
+                        .get(0));
     }
 
     private List<QueryResult> readResults(List<Query> queries) {

@@ -75,8 +75,10 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
     /** Returns {@code template} with the contents of {@code chunk}, less the messages that {@code receiverMarks} cover. */
     public static RestoreChunk.Builder createRequest(
             RestoreChunk template, GroupChunk chunk, Map<String, List<DeliveryMark>> receiverMarks) {
-        RestoreChunk.Builder request =
-                template.toBuilder().addAllRows(chunk.getRowsList()).addAllTimerRows(chunk.getTimerRowsList()).setIsDeleted(chunk.getIsDeleted());
+        RestoreChunk.Builder request = template.toBuilder()
+                .addAllRows(chunk.getRowsList())
+                .addAllTimerRows(chunk.getTimerRowsList())
+                .setIsDeleted(chunk.getIsDeleted());
         chunk.getTransactionRowsList().forEach(row -> request.addTransactionRows(shortenRecord(row)));
         if (chunk.hasStoredState()) {
             request.setStoredState(chunk.getStoredState());

@@ -1,8 +1,5 @@
 package io.kopra.bench.timers;
 
-import io.kopra.client.CommitOutcome.Committed;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.kopra.api.ConditionalWriteBuilder;
 import io.kopra.api.Counters;
@@ -15,6 +12,7 @@ import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Writes;
 import io.kopra.client.ClientConfig;
+import io.kopra.client.CommitOutcome.Committed;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
 import io.kopra.client.Watch;
@@ -22,8 +20,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -45,6 +45,8 @@ public final class TimerBench implements AutoCloseable {
     private static final int MAX_WATCHED_GROUPS = 1_000;
 
     /**
+     * The timers of one run.
+     *
      * @param delay from the start of the run to the first due time
      * @param spread from the first due time to the last
      * @param awaitsTimers if false, the run ends once the timers are scheduled
@@ -195,7 +197,9 @@ public final class TimerBench implements AutoCloseable {
     private void verifyGroup(int groupIndex) {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
         long firedOnceCount = countTimersFiredOnce(groupIndex);
-        while (firedOnceCount < options.timersPerGroup() && wrongCount.sum() == 0 && System.nanoTime() < deadlineNanos) {
+        while (firedOnceCount < options.timersPerGroup()
+                && wrongCount.sum() == 0
+                && System.nanoTime() < deadlineNanos) {
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
             firedOnceCount = countTimersFiredOnce(groupIndex);
         }
@@ -203,13 +207,14 @@ public final class TimerBench implements AutoCloseable {
     }
 
     private long countTimersFiredOnce(int groupIndex) {
-        return getClient(groupIndex).runReadOnlyTransaction(groupPrefix + groupIndex, ReadMode.CURRENT, TIMEOUT, transaction -> {
-            long count = 0;
-            for (Row row : transaction.iterateRows(KeyRanges.ALL_KEYS)) {
-                count += Counters.decodeCounter(row.getValue()) == 1 ? 1 : 0;
-            }
-            return count;
-        });
+        return getClient(groupIndex)
+                .runReadOnlyTransaction(groupPrefix + groupIndex, ReadMode.CURRENT, TIMEOUT, transaction -> {
+                    long count = 0;
+                    for (Row row : transaction.iterateRows(KeyRanges.ALL_KEYS)) {
+                        count += Counters.decodeCounter(row.getValue()) == 1 ? 1 : 0;
+                    }
+                    return count;
+                });
     }
 
     @Override

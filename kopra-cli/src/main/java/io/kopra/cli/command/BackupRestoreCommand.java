@@ -1,12 +1,12 @@
 package io.kopra.cli.command;
 
-import io.kopra.api.proto.Timer;
-import io.kopra.api.KeyRanges;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.gson.JsonObject;
+import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Timer;
 import io.kopra.backup.BackupRestorer;
 import io.kopra.backup.ClusterControl;
 import io.kopra.backup.RestoreRunIds;
@@ -124,16 +124,17 @@ final class BackupRestoreCommand implements KopraCommand {
             }
             String target = Objects.requireNonNullElse(targetGroupId, groupId);
             long position = restorer.restoreGroup(runId, groupId, target);
-            boolean hasTimers = client.listTimers(target, KeyRanges.ALL_KEYS, options.connection.getTimeout())
-                    .timers()
-                    .stream()
-                    .anyMatch(Timer::getIsSuspended);
+            boolean hasTimers =
+                    client.listTimers(target, KeyRanges.ALL_KEYS, options.connection.getTimeout()).timers().stream()
+                            .anyMatch(Timer::getIsSuspended);
             return createResult(
                     backup,
                     runId,
                     Map.of("group_id", target, "position", position, "has_suspended_timers", hasTimers),
                     "Restored %s at position %d".formatted(Text.escapeText(target), position)
-                            + (hasTimers ? ". Its timers are suspended; see `kopra timer list` and `kopra timer resume-all`" : ""));
+                            + (hasTimers
+                                    ? ". Its timers are suspended; see `kopra timer list` and `kopra timer resume-all`"
+                                    : ""));
         } catch (KopraException exception) {
             if (exception.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
                 throw exception;

@@ -14,7 +14,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "bench-timers", description = "Schedule timers in new groups, time them, and check that each fires once.")
+@Command(
+        name = "bench-timers",
+        description = "Schedule timers in new groups, time them, and check that each fires once.")
 public final class BenchTimersCommand implements KopraCommand {
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
@@ -25,10 +27,16 @@ public final class BenchTimersCommand implements KopraCommand {
     @Option(names = "--timers-per-group", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     int timersPerGroup = 1;
 
-    @Option(names = "--delay", paramLabel = "SECONDS", description = "Until the first is due. It must cover the scheduling. Default: 10.")
+    @Option(
+            names = "--delay",
+            paramLabel = "SECONDS",
+            description = "Until the first is due. It must cover the scheduling. Default: 10.")
     Duration delay = Duration.ofSeconds(10);
 
-    @Option(names = "--spread", paramLabel = "SECONDS", description = "From the first due time to the last. Default: all at once.")
+    @Option(
+            names = "--spread",
+            paramLabel = "SECONDS",
+            description = "From the first due time to the last. Default: all at once.")
     Duration spread = Duration.ZERO;
 
     @Option(names = "--schedule-only", description = "Leave the timers pending.")

@@ -1,6 +1,5 @@
 package io.kopra.cli.command;
 
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.gson.JsonArray;
@@ -31,6 +30,7 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -103,7 +103,12 @@ public final class TimerCommand {
         @Nullable
         String dueTimeText;
 
-        @Option(names = "--put", arity = "2", paramLabel = "KEY VALUE", hideParamSyntax = true, description = "Put a row. May be repeated.")
+        @Option(
+                names = "--put",
+                arity = "2",
+                paramLabel = "KEY VALUE",
+                hideParamSyntax = true,
+                description = "Put a row. May be repeated.")
         List<String> putArguments = new ArrayList<>();
 
         @Option(names = "--delete", paramLabel = "KEY", description = "Delete a row, after any puts. May be repeated.")
@@ -117,7 +122,10 @@ public final class TimerCommand {
                 description = "Call a procedure.")
         List<String> callArguments = new ArrayList<>();
 
-        @Option(names = "--receiver", paramLabel = "GROUP", description = "Write or call this group instead. May be repeated.")
+        @Option(
+                names = "--receiver",
+                paramLabel = "GROUP",
+                description = "Write or call this group instead. May be repeated.")
         List<String> receiverGroupIds = new ArrayList<>();
 
         private Instant dueTime = Instant.EPOCH;
@@ -225,7 +233,8 @@ public final class TimerCommand {
         public CommandResult runCommand(Terminal terminal) throws Exception {
             KeyRange range = KeyRanges.createPrefixRange(encoding.parseBytes(prefix));
             try (AsyncKopraClient client = connection.openClient()) {
-                long resumedCount = client.resumeTimers(groupId, range, connection.getTimeout()).get();
+                long resumedCount = client.resumeTimers(groupId, range, connection.getTimeout())
+                        .get();
                 return CommandResult.createSuccess(
                         Map.of("resumed_count", resumedCount), "resumed %,d timers".formatted(resumedCount));
             }
@@ -255,7 +264,8 @@ public final class TimerCommand {
                             KeyRanges.computeSuccessor(encoding.parseBytes(afterName)), ByteString.EMPTY);
             TimerPage page;
             try (AsyncKopraClient client = connection.openClient()) {
-                page = client.listTimers(groupId, range, connection.getTimeout()).get();
+                page = client.listTimers(groupId, range, connection.getTimeout())
+                        .get();
             }
             if (page.hasMore()) {
                 terminal.printProgress("More may follow; continue with --after-name "

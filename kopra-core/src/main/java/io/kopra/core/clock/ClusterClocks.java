@@ -94,7 +94,8 @@ public final class ClusterClocks {
     }
 
     public void handleProbe(Peer peer, ClockProbe probe) {
-        ClockProbe.Builder reply = probe.toBuilder().setWallMillis(runtime.environment().clock().getWallMillis());
+        ClockProbe.Builder reply =
+                probe.toBuilder().setWallMillis(runtime.environment().clock().getWallMillis());
         messenger.sendToMember(
                 peer.getMemberId(),
                 Lane.CONTROL,

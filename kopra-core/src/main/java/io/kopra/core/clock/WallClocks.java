@@ -32,7 +32,8 @@ public final class WallClocks {
     void recordSample(int memberId, long wallMillis, long probeSentNanos) {
         // A rolled-back disk repeats an incarnation, so a reply may be to the probe of an earlier process.
         Sample previous = samplesByMemberId.get(memberId);
-        if (probeSentNanos <= clock.getLeaseNanos() && (previous == null || previous.probeSentNanos() <= probeSentNanos)) {
+        if (probeSentNanos <= clock.getLeaseNanos()
+                && (previous == null || previous.probeSentNanos() <= probeSentNanos)) {
             samplesByMemberId.put(memberId, new Sample(wallMillis, probeSentNanos));
         }
     }

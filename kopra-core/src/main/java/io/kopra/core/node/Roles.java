@@ -1,6 +1,5 @@
 package io.kopra.core.node;
 
-import io.kopra.core.timer.TimerScheduler;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.Response;
@@ -76,6 +75,7 @@ import io.kopra.core.scrub.ChecksumResponder;
 import io.kopra.core.scrub.Scrubber;
 import io.kopra.core.scrub.UploadCollector;
 import io.kopra.core.scrub.ValueIndexer;
+import io.kopra.core.timer.TimerScheduler;
 import io.kopra.core.transaction.DeleteOnlyEntries;
 import io.kopra.core.transaction.Evaluator;
 import io.kopra.core.transfer.InboundStreams;

@@ -1,12 +1,11 @@
 package io.kopra.core.replica;
 
-import io.kopra.core.environment.Table;
-import io.kopra.core.environment.StoreWrite;
-import java.util.function.ObjLongConsumer;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Shards;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.CacheLines;
+import io.kopra.core.environment.StoreWrite;
+import io.kopra.core.environment.Table;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.GroupHeader;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

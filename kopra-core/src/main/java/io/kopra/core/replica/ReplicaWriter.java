@@ -1,6 +1,5 @@
 package io.kopra.core.replica;
 
-import java.util.function.ObjLongConsumer;
 import com.google.protobuf.ByteString;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
@@ -9,6 +8,7 @@ import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ObjLongConsumer;
 
 /** Writes changed replicas back to the store and to the header cache. */
 final class ReplicaWriter {

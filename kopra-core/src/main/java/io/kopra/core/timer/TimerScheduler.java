@@ -256,7 +256,8 @@ public final class TimerScheduler {
         if (voters == null || !voters.hasLiveMajority() || group.getDueMillis() > confirmedMillis) {
             return false;
         }
-        if (localVoter.isLeading(replica) || leaderChoice.chooseLeaderSite(replica, voters, 0) == localVoter.getSite()) {
+        if (localVoter.isLeading(replica)
+                || leaderChoice.chooseLeaderSite(replica, voters, 0) == localVoter.getSite()) {
             return true;
         }
         // Each voter may expect another to lead. These calls are rare, so they do not bypass the leader's pacing.

@@ -25,7 +25,8 @@ final class ActionExecutor {
 
     ByteString executeCommit(CommitRequest commit, String groupId, Authority authority, EntryBuilder entry) {
         return switch (commit.getActionCase()) {
-            case WRITES -> applyResult(new ActionResult(commit.getWrites(), ByteString.EMPTY), groupId, authority, entry);
+            case WRITES ->
+                applyResult(new ActionResult(commit.getWrites(), ByteString.EMPTY), groupId, authority, entry);
             case PROCEDURE_CALL -> callProcedure(commit.getProcedureCall(), groupId, authority, entry);
             case CONDITIONAL_WRITE -> executeConditionalWrite(commit.getConditionalWrite(), groupId, authority, entry);
             case DELETE_GROUP -> deleteGroup(groupId, entry);
@@ -67,7 +68,9 @@ final class ActionExecutor {
         long position = entry.getContext().getClientPosition();
         long wallMillis = entry.getContext().wallMillis();
         return applyResult(
-                ConditionalWrites.executeWrite(write, groupId, position, wallMillis, entry.getUserRows(), entry.getTimers()), groupId,
+                ConditionalWrites.executeWrite(
+                        write, groupId, position, wallMillis, entry.getUserRows(), entry.getTimers()),
+                groupId,
                 authority,
                 entry);
     }
@@ -96,7 +99,8 @@ final class ActionExecutor {
         return executeMessage(deadLetter.getDeadLetter().getMessage(), groupId, authority, entry);
     }
 
-    private static ByteString applyResult(ActionResult actionResult, String groupId, Authority authority, EntryBuilder entry) {
+    private static ByteString applyResult(
+            ActionResult actionResult, String groupId, Authority authority, EntryBuilder entry) {
         applyWrites(actionResult.writes(), authority, entry);
         if (actionResult.writes().getTimerChangesCount() > 0) {
             TimerEditor.applyChanges(actionResult.writes().getTimerChangesList(), groupId, authority, entry);

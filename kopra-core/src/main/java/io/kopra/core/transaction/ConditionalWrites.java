@@ -1,15 +1,15 @@
 package io.kopra.core.transaction;
 
-import io.kopra.api.ReadVersion;
-import io.kopra.api.HistoryIds;
-import io.kopra.api.TimerReader;
 import com.google.protobuf.ByteString;
 import io.kopra.api.BufferedTransaction;
 import io.kopra.api.Counters;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.Key;
 import io.kopra.api.KopraException;
 import io.kopra.api.Mutations;
+import io.kopra.api.ReadVersion;
 import io.kopra.api.RowReader;
+import io.kopra.api.TimerReader;
 import io.kopra.api.proto.Condition;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ConditionalWriteResult;
@@ -25,7 +25,12 @@ final class ConditionalWrites {
 
     /** Throws {@link KopraException} to refuse the write. */
     static ActionResult executeWrite(
-            ConditionalWrite write, String groupId, long position, long wallMillis, RowReader userRows, TimerReader timers) {
+            ConditionalWrite write,
+            String groupId,
+            long position,
+            long wallMillis,
+            RowReader userRows,
+            TimerReader timers) {
         int falseConditionIndex = findFalseCondition(write.getConditionsList(), userRows);
         boolean isConditionTrue = falseConditionIndex < 0;
         if (!isConditionTrue && write.getElseStepsCount() == 0) {
@@ -34,7 +39,8 @@ final class ConditionalWrites {
                     "Condition " + falseConditionIndex + " ("
                             + write.getConditions(falseConditionIndex).getKindCase() + ") is false");
         }
-        BufferedTransaction transaction = new BufferedTransaction(groupId, () -> new ReadVersion(position, HistoryIds.NONE, 0), userRows, timers);
+        BufferedTransaction transaction =
+                new BufferedTransaction(groupId, () -> new ReadVersion(position, HistoryIds.NONE, 0), userRows, timers);
         ConditionalWriteResult.Builder result =
                 ConditionalWriteResult.newBuilder().setIsConditionTrue(isConditionTrue);
         if (write.getReturnsWallMillis()) {

@@ -1,8 +1,8 @@
 package io.kopra.core.transaction;
 
-import io.kopra.api.TimerReader;
 import com.google.protobuf.ByteString;
 import io.kopra.api.RowReader;
+import io.kopra.api.TimerReader;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Response;
 import io.kopra.core.execution.LargeJobException;
@@ -89,7 +89,8 @@ final class EntryBuilder {
 
     TimerReader getTimers() {
         return context.state().hasTimers()
-                ? TimerRows.getLiveRows(context.state()).createReader(context.action().meteredRows())
+                ? TimerRows.getLiveRows(context.state())
+                        .createReader(context.action().meteredRows())
                 : TimerReader.NO_TIMERS;
     }
 
@@ -103,7 +104,8 @@ final class EntryBuilder {
 
     /** Returns whether the entry enqueues or schedules a message, whose effects a restore of this group would not undo. */
     boolean hasMessages() {
-        return hasScheduledTimer || state.getOutboxMessageCount() > context.state().getOutboxMessageCount();
+        return hasScheduledTimer
+                || state.getOutboxMessageCount() > context.state().getOutboxMessageCount();
     }
 
     void addMutation(Mutation storedMutation) {

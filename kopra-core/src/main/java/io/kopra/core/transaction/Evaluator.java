@@ -1,9 +1,5 @@
 package io.kopra.core.transaction;
 
-import io.kopra.core.runtime.ClusterVersionGate;
-import io.kopra.core.model.ClusterVersions;
-import java.util.function.IntPredicate;
-import io.kopra.api.proto.TimerChange;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.KopraException;
@@ -16,7 +12,9 @@ import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Step;
+import io.kopra.api.proto.TimerChange;
 import io.kopra.api.proto.Writes;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.ShardRecords;
@@ -24,6 +22,8 @@ import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Delivery;
 import io.kopra.core.proto.GroupState;
+import io.kopra.core.runtime.ClusterVersionGate;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -130,7 +130,8 @@ public final class Evaluator {
     }
 
     private static boolean isDeleteStep(Step step) {
-        return (step.hasMutation() && !step.getMutation().hasPut()) || step.getTimerChange().hasCancel();
+        return (step.hasMutation() && !step.getMutation().hasPut())
+                || step.getTimerChange().hasCancel();
     }
 
     private Evaluation decideCall(Call call, EvaluationContext context, @Nullable RequestError refusal) {

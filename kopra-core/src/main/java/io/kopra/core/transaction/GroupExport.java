@@ -1,7 +1,7 @@
 package io.kopra.core.transaction;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.kopra.api.EncodedFields;

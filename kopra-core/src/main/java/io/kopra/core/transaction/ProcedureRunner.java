@@ -1,7 +1,5 @@
 package io.kopra.core.transaction;
 
-import io.kopra.api.TimerReader;
-import io.kopra.api.proto.Timer;
 import com.google.protobuf.ByteString;
 import io.kopra.api.BufferedTransaction;
 import io.kopra.api.KopraException;
@@ -10,10 +8,12 @@ import io.kopra.api.Procedure;
 import io.kopra.api.ProcedureRefusedException;
 import io.kopra.api.ReadVersion;
 import io.kopra.api.RowReader;
+import io.kopra.api.TimerReader;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ProcedureCall;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.Timer;
 import io.kopra.core.execution.LargeJobException;
 import io.kopra.core.model.InvariantViolationError;
 import java.util.function.Supplier;
@@ -32,7 +32,12 @@ final class ProcedureRunner {
 
     /** Throws {@link KopraException} to refuse the call. */
     ActionResult runProcedure(
-            ProcedureCall call, String groupId, ReadVersion version, RowReader userRows, TimerReader timers, CallControl control) {
+            ProcedureCall call,
+            String groupId,
+            ReadVersion version,
+            RowReader userRows,
+            TimerReader timers,
+            CallControl control) {
         Procedure procedure = procedures.findProcedure(call.getName());
         if (procedure == null) {
             throw new KopraException(KopraException.createError(
@@ -43,7 +48,11 @@ final class ProcedureRunner {
                     .build());
         }
         FailureRecordingReader rows = new FailureRecordingReader(userRows);
-        BufferedTransaction transaction = new BufferedTransaction(groupId, () -> version, rows, timerKey -> rows.<@Nullable Timer>recordFailure(() -> timers.getTimer(timerKey)));
+        BufferedTransaction transaction = new BufferedTransaction(
+                groupId,
+                () -> version,
+                rows,
+                timerKey -> rows.<@Nullable Timer>recordFailure(() -> timers.getTimer(timerKey)));
         ByteString result;
         try {
             result = procedure instanceof ControlledProcedure controlled

@@ -1,6 +1,5 @@
 package io.kopra.core.transaction;
 
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.Mutations;
@@ -9,6 +8,7 @@ import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Row;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.GroupStateOrBuilder;
+import java.util.stream.Stream;
 
 /**
  * A part of a group's rows, named by the first byte of their stored keys. That byte is never 0xFF, so the range from

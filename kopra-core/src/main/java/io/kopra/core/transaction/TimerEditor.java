@@ -61,8 +61,9 @@ final class TimerEditor {
         long confirmedMillis = call.getTimerFiring().getConfirmedMillis();
         long dueMillis = context.state().getTimers().getNextDueMillis();
         if (dueMillis == 0 || dueMillis > confirmedMillis) {
-            return new Evaluation.Answer(
-                    context.createResponse().setResult(Counters.encodeCounter(0)).build());
+            return new Evaluation.Answer(context.createResponse()
+                    .setResult(Counters.encodeCounter(0))
+                    .build());
         }
         EntryBuilder entry = new EntryBuilder(context, call);
         TimerEditor editor = new TimerEditor(call.getRequest().getGroupId(), entry);

@@ -67,7 +67,9 @@ record TimerRows(RowSpace timerSpace, RowSpace dueSpace) {
         StoredTimer stored = readStoredTimer(timerKey, allRowSpaces);
         return stored == null
                 ? QueryResult.getDefaultInstance()
-                : QueryResult.newBuilder().setValue(encodeTimer(timerKey, stored)).build();
+                : QueryResult.newBuilder()
+                        .setValue(encodeTimer(timerKey, stored))
+                        .build();
     }
 
     /** Answers a {@code scan_timers} query. */

@@ -1,6 +1,5 @@
 package io.kopra.core.transaction;
 
-import io.kopra.core.model.ClusterVersions;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.KeyRanges;
@@ -15,6 +14,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Effects;
@@ -72,7 +72,8 @@ public final class TestGroup implements RowReader {
         };
         evaluator = new Evaluator(
                 NodeSettings.Timing.DEFAULT,
-                new ActiveProcedures(_ -> Map.of(procedure.getName(), procedure), ProcedureState.getDefaultInstance()), version -> version <= clusterVersion);
+                new ActiveProcedures(_ -> Map.of(procedure.getName(), procedure), ProcedureState.getDefaultInstance()),
+                version -> version <= clusterVersion);
     }
 
     public long getPosition() {

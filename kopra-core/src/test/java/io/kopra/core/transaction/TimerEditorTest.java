@@ -1,6 +1,5 @@
 package io.kopra.core.transaction;
 
-import io.kopra.core.proto.Effects;
 import static io.kopra.core.transaction.TestCalls.GROUP_ID;
 import static io.kopra.core.transaction.TestCalls.createCall;
 import static io.kopra.core.transaction.TestCalls.createCommit;
@@ -26,6 +25,7 @@ import io.kopra.api.proto.TimerChange;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.OutboxMessage;
 import java.time.Instant;
 import java.util.List;
@@ -39,7 +39,8 @@ class TimerEditorTest {
 
     @Test
     void firesOnlyDueTimersByDueTimeAndThenByKey() {
-        commitChanges(createSchedule("c", 10), createSchedule("b", 20), createSchedule("a", 20), createSchedule("d", 21));
+        commitChanges(
+                createSchedule("c", 10), createSchedule("b", 20), createSchedule("a", 20), createSchedule("d", 21));
         long position = group.getPosition();
 
         assertThat(fireTimers(9)).isZero();
@@ -48,7 +49,8 @@ class TimerEditorTest {
         assertThat(fireTimers(20)).isZero();
 
         assertThat(listOutbox()).map(TimerEditorTest::getArgument).containsExactly("c", "a", "b");
-        assertThat(listOutbox().getFirst().getMessage().getReceiverGroupIdsList()).containsExactly(GROUP_ID);
+        assertThat(listOutbox().getFirst().getMessage().getReceiverGroupIdsList())
+                .containsExactly(GROUP_ID);
         assertThat(listTimers()).containsExactly("d@21");
         assertThat(group.state.getTimers().getNextDueMillis()).isEqualTo(21);
     }
@@ -163,7 +165,9 @@ class TimerEditorTest {
         commitWithPrefix(GROUP_ID, TimerChanges.createResume(Key.fromText("wide")));
         fireTimers(20);
 
-        assertThat(listOutbox()).map(message -> message.getAuthority().getGroupPrefix()).containsExactly("tenant/", GROUP_ID);
+        assertThat(listOutbox())
+                .map(message -> message.getAuthority().getGroupPrefix())
+                .containsExactly("tenant/", GROUP_ID);
     }
 
     @Test
@@ -174,7 +178,9 @@ class TimerEditorTest {
 
         assertThat(group.restoreBackup(firstChunk).hasError()).isFalse();
         assertThat(listTimers()).isEmpty();
-        assertThat(group.restoreBackup(firstChunk.clone().setChunkIndex(1)).getError().getMessage())
+        assertThat(group.restoreBackup(firstChunk.clone().setChunkIndex(1))
+                        .getError()
+                        .getMessage())
                 .contains("more than once");
         group.restoreBackup(RestoreChunk.newBuilder().setDiscardsStagedRows(true));
 
@@ -215,8 +221,8 @@ class TimerEditorTest {
 
         List<Response> responses = List.of(
                 group.submitCall(createCall(createChanges(createSchedule("a", 10)))),
-                group.submitCall(
-                        createCall(createChanges(createSchedule("a", 10), TimerChanges.createCancel(Key.fromText("a"))))),
+                group.submitCall(createCall(
+                        createChanges(createSchedule("a", 10), TimerChanges.createCancel(Key.fromText("a"))))),
                 group.restoreBackup(backup.clone().setIsLast(false)),
                 group.restoreBackup(backup));
 
@@ -241,7 +247,8 @@ class TimerEditorTest {
         CommitRequest.Builder commit =
                 TestCalls.createProcedureCommit("a").setTransactionId(TestCalls.createId(TestGroup.START_MILLIS + 1));
 
-        assertThat(group.submitCall(createCall(commit)).getResult().toStringUtf8()).isEqualTo("false");
+        assertThat(group.submitCall(createCall(commit)).getResult().toStringUtf8())
+                .isEqualTo("false");
         assertThat(group.readCount).isZero();
     }
 
@@ -306,7 +313,11 @@ class TimerEditorTest {
     }
 
     private void assertNoTimerRows() {
-        assertThat(Stream.of(RowSpace.TIMERS, RowSpace.TIMERS_ALTERNATE, RowSpace.DUE_TIMES, RowSpace.DUE_TIMES_ALTERNATE)
+        assertThat(Stream.of(
+                                RowSpace.TIMERS,
+                                RowSpace.TIMERS_ALTERNATE,
+                                RowSpace.DUE_TIMES,
+                                RowSpace.DUE_TIMES_ALTERNATE)
                         .flatMap(space -> group.listStoredRows(space).stream()))
                 .isEmpty();
         assertThat(group.state.hasTimers() || group.state.hasStagedTimers()).isFalse();

@@ -1,8 +1,5 @@
 package io.kopra.server.procedure;
 
-import io.kopra.api.TimerReader;
-import io.kopra.api.TimerChanges;
-import io.kopra.api.proto.Timer;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -12,12 +9,15 @@ import io.kopra.api.Limits;
 import io.kopra.api.Procedure;
 import io.kopra.api.ReadVersion;
 import io.kopra.api.RowReader;
+import io.kopra.api.TimerChanges;
+import io.kopra.api.TimerReader;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.Timer;
 import io.kopra.core.execution.MeteredReader;
 import io.kopra.core.proto.IsolatedCall;
 import io.kopra.core.proto.IsolatedEvent;
@@ -192,8 +192,9 @@ final class ChildSession implements RowReader, TimerReader {
 
     @Override
     public @Nullable Timer getTimer(ByteString timerKey) {
-        return TimerChanges.extractTimer(
-                executeRead(ReadRequest.newBuilder().addQueries(Query.newBuilder().setGetTimer(timerKey))).getFirst());
+        return TimerChanges.extractTimer(executeRead(
+                        ReadRequest.newBuilder().addQueries(Query.newBuilder().setGetTimer(timerKey)))
+                .getFirst());
     }
 
     private List<QueryResult> executeRead(ReadRequest.Builder read) {

@@ -1,7 +1,5 @@
 package io.kopra.server.procedure;
 
-import io.kopra.api.proto.Timer;
-import java.time.Instant;
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.kopra.api.Key;
@@ -11,12 +9,14 @@ import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.Timer;
 import io.kopra.core.execution.LargeJobException;
 import io.kopra.core.transaction.CallControl;
 import io.kopra.core.transaction.IsolationRequiredException;
 import io.kopra.core.transaction.ProcedureAbortedException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;

@@ -1,6 +1,5 @@
 package io.kopra.server.rpc;
 
-import io.kopra.api.proto.TimerChange;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -14,6 +13,7 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Request;
+import io.kopra.api.proto.TimerChange;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.proto.Call;
 import java.io.IOException;
@@ -54,8 +54,11 @@ final class MutationExtractor {
             return call;
         }
         long messageBytes = request.getCommit().getWrites().getMessagesList().stream()
-                .mapToLong(QueueMessage::getSerializedSize)
-                .sum() + request.getCommit().getWrites().getTimerChangesList().stream().mapToLong(TimerChange::getSerializedSize).sum();
+                        .mapToLong(QueueMessage::getSerializedSize)
+                        .sum()
+                + request.getCommit().getWrites().getTimerChangesList().stream()
+                        .mapToLong(TimerChange::getSerializedSize)
+                        .sum();
         RequestValidator.checkTotals(mutationCount, 0, mutationBytes + messageBytes);
         closeChunk();
         return call.addAllEncodedWrites(chunks);

@@ -1,6 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
 
 import io.kopra.api.proto.Consistency;
@@ -24,6 +23,7 @@ import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.Messages;
 import io.kopra.testkit.simulation.cluster.Scheduler;
 import io.kopra.testkit.simulation.cluster.SeededRandom;
+import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.cluster.SimulatedCluster;
 import io.kopra.testkit.simulation.cluster.Violation;
 import io.kopra.testkit.simulation.workload.Action;
@@ -153,7 +153,7 @@ final class LivenessChecker {
             ReadRequest.Builder read = Ledger.createRead(Consistency.CURRENT)
                     .addQueries(Query.newBuilder().setScan(Scan.getDefaultInstance()))
                     .addQueries(Query.newBuilder().setScanDeadLetters(Scan.getDefaultInstance()))
-.addQueries(Query.newBuilder().setScanTimers(Scan.getDefaultInstance()));
+                    .addQueries(Query.newBuilder().setScanTimers(Scan.getDefaultInstance()));
             executeRequests(
                     groupIds.stream()
                             .map(groupId -> Request.newBuilder()

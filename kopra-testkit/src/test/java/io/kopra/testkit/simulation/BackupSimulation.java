@@ -1,9 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.testkit.simulation.cluster.SimulatedClock;
-import io.kopra.core.proto.GroupState;
-import io.kopra.api.TimerChanges;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.ConditionalWriteBuilder;
@@ -11,6 +7,7 @@ import io.kopra.api.Counters;
 import io.kopra.api.Key;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
+import io.kopra.api.TimerChanges;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.BackupState;
 import io.kopra.api.proto.ConditionalWrite;
@@ -34,13 +31,16 @@ import io.kopra.api.proto.Step;
 import io.kopra.backup.task.GroupRestorer;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.GroupState;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.SeededRandom;
+import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.cluster.SimulatedCluster;
 import io.kopra.testkit.simulation.cluster.Violation;
 import io.kopra.testkit.simulation.fault.FaultInjector;
 import io.kopra.testkit.simulation.workload.SimulatedClient;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -164,7 +164,8 @@ final class BackupSimulation {
         Instant dueTime = Instant.ofEpochMilli(SimulatedClock.computeTrueWallMillis(cluster.getScheduler()))
                 .plusNanos(timerRandom.nextLong(5 * leaseNanos));
         return Step.newBuilder()
-                .setTimerChange(TimerChanges.createSchedule(Key.fromElements(timerRandom.nextLong()), dueTime, message));
+                .setTimerChange(
+                        TimerChanges.createSchedule(Key.fromElements(timerRandom.nextLong()), dueTime, message));
     }
 
     private String drawAccount() {
@@ -279,7 +280,8 @@ final class BackupSimulation {
         Supplier<List<GroupChunk>> exportAll = () ->
                 listAccounts().stream().map(groupId -> exportGroup(groupId, 0)).toList();
         List<GroupChunk> chunks = exportAll.get();
-        if (chunks.stream().anyMatch(chunk -> chunk.getHasOutboxMessages() || hasPendingTimer(chunk)) || !chunks.equals(exportAll.get())) {
+        if (chunks.stream().anyMatch(chunk -> chunk.getHasOutboxMessages() || hasPendingTimer(chunk))
+                || !chunks.equals(exportAll.get())) {
             return Optional.empty();
         }
         return Optional.of(chunks.stream()
@@ -289,7 +291,10 @@ final class BackupSimulation {
     }
 
     private static boolean hasPendingTimer(GroupChunk chunk) {
-        return StoredMessages.parseMessage(GroupState.parser(), chunk.getStoredState()).getTimers().getNextDueMillis() != 0;
+        return StoredMessages.parseMessage(GroupState.parser(), chunk.getStoredState())
+                        .getTimers()
+                        .getNextDueMillis()
+                != 0;
     }
 
     private GroupChunk exportGroup(String groupId, long cutEpoch) {

@@ -98,15 +98,18 @@ class TimerScenarioTest {
         long dueMillis = getNowMillis() + 15_000;
         List<ScheduledCall> calls =
                 groupIds.stream().map(groupId -> createCall(groupId, dueMillis)).toList();
-        script.awaitSuccesses(
-                calls.stream().map(call -> script.execute(A, createSchedule(call))).toList());
+        script.awaitSuccesses(calls.stream()
+                .map(call -> script.execute(A, createSchedule(call)))
+                .toList());
         script.runFor(LEASE_NANOS);
         script.getMachine(A).killProcess().run();
 
         calls.forEach(this::awaitDelayMillis);
 
         assertThat(getNowMillis() - dueMillis).isLessThan(3_000);
-        assertThat(IntStream.rangeClosed(A, E).mapToLong(site -> script.getCounter(site, "fired_timers")).sum())
+        assertThat(IntStream.rangeClosed(A, E)
+                        .mapToLong(site -> script.getCounter(site, "fired_timers"))
+                        .sum())
                 .isEqualTo(groupIds.size());
     }
 

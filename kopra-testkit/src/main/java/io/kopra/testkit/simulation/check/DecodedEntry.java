@@ -60,7 +60,8 @@ record DecodedEntry(
                     }
                 } else if (stagingSpace.containsMutation(stored)) {
                     stagingMutations.add(stagingSpace.decodeMutation(stored));
-                } else if (RowSpace.TIMERS.containsMutation(stored) || RowSpace.TIMERS_ALTERNATE.containsMutation(stored)) {
+                } else if (RowSpace.TIMERS.containsMutation(stored)
+                        || RowSpace.TIMERS_ALTERNATE.containsMutation(stored)) {
                     timerMutations.add(stored);
                 } else if (RowSpace.TRANSACTION_IDS.containsMutation(stored) && stored.hasPut()) {
                     TransactionRecord record =

@@ -1,6 +1,5 @@
 package io.kopra.testkit.simulation.check;
 
-import io.kopra.api.proto.Timer;
 import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -10,6 +9,7 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeadLetter;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.KeyRange;
+import io.kopra.api.proto.Timer;
 import io.kopra.core.proto.Placement;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
 import io.kopra.testkit.simulation.cluster.Violation;
@@ -195,7 +195,8 @@ final class GroupHistory {
         } else if (commit != null && commit.getRestoreChunk().getIsLast()) {
             requireTrue(
                     commit.getRestoreChunk().getGeneration() != 0
-                            || version.state().getUsesAlternateRows() == previous.state().getUsesAlternateRows()
+                            || version.state().getUsesAlternateRows()
+                                    == previous.state().getUsesAlternateRows()
                             || version.findNextDueMillis() == 0,
                     "timer state",
                     "%s restores one group, and leaves a pending timer",
@@ -203,7 +204,11 @@ final class GroupHistory {
         } else if (unmodeledRange != null) {
             return;
         } else if (entry.ledgerActionId() != 0) {
-            timerChecker.checkChanges(entryName, previous.timers(), getAction(entry.ledgerActionId()).timerChanges(), version);
+            timerChecker.checkChanges(
+                    entryName,
+                    previous.timers(),
+                    getAction(entry.ledgerActionId()).timerChanges(),
+                    version);
         } else if (commit != null) {
             timerChecker.checkChanges(entryName, previous.timers(), List.of(), version);
         } else {

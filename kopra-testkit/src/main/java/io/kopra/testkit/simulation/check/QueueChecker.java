@@ -46,7 +46,8 @@ final class QueueChecker {
 
     void enqueueMessages(String senderGroupId, HistoryNode node, Action sender) {
         for (Action.Send send : sender.sends()) {
-            enqueueMessage(senderGroupId, node, send.receiverGroupIds(), send.action().id());
+            enqueueMessage(
+                    senderGroupId, node, send.receiverGroupIds(), send.action().id());
         }
     }
 

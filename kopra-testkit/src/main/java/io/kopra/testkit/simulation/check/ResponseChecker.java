@@ -1,13 +1,10 @@
 package io.kopra.testkit.simulation.check;
 
-import io.kopra.api.proto.ConditionalWriteResult;
-import io.kopra.core.model.StoredMessages;
-import java.util.Objects;
-import java.util.TreeMap;
 import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
 
 import io.kopra.api.proto.Change;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ConditionalWriteResult;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Mutation;
@@ -15,6 +12,7 @@ import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.testkit.simulation.cluster.Violation;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
@@ -23,6 +21,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.kopra.testkit.simulation.check;
 
-import java.util.Arrays;
 import com.google.common.collect.Maps;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Shards;
@@ -34,6 +33,7 @@ import io.kopra.testkit.simulation.cluster.Violation;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import io.kopra.testkit.simulation.workload.Ledger;
 import io.kopra.testkit.simulation.workload.SimulatedClient;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -96,8 +96,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     private static long computeMajorityMillis(SimulatedCluster cluster) {
         long[] millisBySite = new long[cluster.getSettings().topology().getSiteCount()];
         for (Machine machine : cluster.getMachines()) {
-            millisBySite[machine.getSite()] =
-                    Math.max(millisBySite[machine.getSite()], machine.getHardware().clock.getHighestWallMillis());
+            millisBySite[machine.getSite()] = Math.max(
+                    millisBySite[machine.getSite()], machine.getHardware().clock.getHighestWallMillis());
         }
         Arrays.sort(millisBySite);
         return millisBySite[millisBySite.length / 2];

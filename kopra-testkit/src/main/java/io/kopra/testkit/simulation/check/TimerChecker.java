@@ -77,8 +77,9 @@ final class TimerChecker {
                 entryName,
                 previous.timers(),
                 firedTimers.stream()
-                        .map(timer ->
-                                TimerChange.newBuilder().setCancel(timer.getKey()).build())
+                        .map(timer -> TimerChange.newBuilder()
+                                .setCancel(timer.getKey())
+                                .build())
                         .toList(),
                 version);
         if (!firedTimers.isEmpty()) {

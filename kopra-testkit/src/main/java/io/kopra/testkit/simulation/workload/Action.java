@@ -1,6 +1,5 @@
 package io.kopra.testkit.simulation.workload;
 
-import io.kopra.api.proto.TimerChange;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.ConditionalWriteBuilder;
@@ -12,6 +11,7 @@ import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.ProcedureCall;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Step;
+import io.kopra.api.proto.TimerChange;
 import io.kopra.api.proto.Writes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,19 +1,19 @@
 package io.kopra.testkit.simulation.workload;
 
-import io.kopra.testkit.simulation.cluster.SimulatedClock;
-import io.kopra.testkit.simulation.cluster.SimulatedCluster;
-import io.kopra.api.TimerChanges;
-import io.kopra.api.proto.TimerChange;
-import io.kopra.api.proto.QueueMessage;
-import java.time.Duration;
-import java.time.Instant;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Counters;
 import io.kopra.api.Key;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Mutations;
+import io.kopra.api.TimerChanges;
 import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.QueueMessage;
+import io.kopra.api.proto.TimerChange;
 import io.kopra.testkit.simulation.cluster.SeededRandom;
+import io.kopra.testkit.simulation.cluster.SimulatedClock;
+import io.kopra.testkit.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -38,7 +38,8 @@ final class ActionGenerator {
         this.random = random;
         this.groupIds = groupIds;
         this.cluster = cluster;
-        this.procedureTimeoutNanos = cluster.getSettings().timing().procedureTimeout().toNanos();
+        this.procedureTimeoutNanos =
+                cluster.getSettings().timing().procedureTimeout().toNanos();
         this.timerProbability = random.drawElement(List.of(0.0, 0.0, 0.03, 0.2));
         this.sendProbability = random.drawElement(List.of(0.0, 0.05, 0.2));
         this.slowProbability = random.drawElement(List.of(0.0, 0.0, 0.02));

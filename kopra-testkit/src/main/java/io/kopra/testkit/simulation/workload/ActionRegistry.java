@@ -1,18 +1,18 @@
 package io.kopra.testkit.simulation.workload;
 
-import io.kopra.api.TimerChanges;
-import io.kopra.api.proto.TimerChange;
-import io.kopra.api.proto.Timer;
-import java.time.Instant;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.Counters;
 import io.kopra.api.Key;
 import io.kopra.api.Procedure;
+import io.kopra.api.TimerChanges;
 import io.kopra.api.Transaction;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.Timer;
+import io.kopra.api.proto.TimerChange;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -216,7 +216,8 @@ final class GroupSession {
                     .setLimit((int) random.drawLogUniform(1, 100));
         }
         if (workload.usesTimers() && random.drawChance(0.1)) {
-            read.addQueries(Query.newBuilder().setGetTimer(workload.drawTimerKey().bytes()))
+            read.addQueries(Query.newBuilder()
+                            .setGetTimer(workload.drawTimerKey().bytes()))
                     .addQueries(Query.newBuilder().setScanTimers(Scan.getDefaultInstance()));
         }
         return read;

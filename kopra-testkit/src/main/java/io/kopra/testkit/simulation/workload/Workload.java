@@ -42,8 +42,7 @@ public final class Workload {
         this.groupIds = LongStream.range(0, random.drawLogUniform(2, 40))
                 .mapToObj(index -> "g" + index)
                 .toList();
-        this.actionGenerator = new ActionGenerator(
-                registry, random, groupIds, cluster);
+        this.actionGenerator = new ActionGenerator(registry, random, groupIds, cluster);
         List<Integer> sites = settings.topology().listSites();
         for (String groupId : groupIds) {
             targets.add(new Target(

@@ -33,6 +33,7 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [Hidden entries](hidden-entries.md)
 - [Retryable refusals](retryable-refusals.md)
 - [Slow optimistic transactions](slow-transactions.md)
+- [Tables, indexes and jobs](tables.md)
 
 ## Failure and overload
 

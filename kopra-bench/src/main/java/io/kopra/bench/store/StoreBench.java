@@ -44,7 +44,6 @@ public final class StoreBench {
     /** Groups that were loaded together fold together, so two windows can agree while the cost still rises. */
     private static final int STEADY_WINDOW_COUNT = 3;
 
-    private static final int WARMUP_MEASUREMENT_COUNT = 3;
     private static final int LOAD_CONCURRENCY = 8;
     private static final int TIMEOUT_SECONDS = 60;
 
@@ -182,15 +181,12 @@ public final class StoreBench {
     private StoreCosts measureCosts(Mode mode, List<TrafficWindow> windows, int firstMeasuredIndex, double overdueBytes)
             throws IOException, InterruptedException {
         List<TrafficWindow> measured = windows.subList(firstMeasuredIndex, windows.size());
-        node.restartNode(mode);
-        long fileBytes = windows.getLast().fileBytes();
-        ColdReads coldReads = probes.measureColdReads();
-        long[] rowBytesByGroup = probes.measureRowBytes();
-        GroupRead groupRead = probes.measureGroupRead(rowBytesByGroup, options.readDelayMicros);
-
         Duration measurementTime = windowTime.dividedBy(MEASUREMENTS_PER_WINDOW);
-        reportWindow(traffic.runReadsAndWrites("Warm-up", measurementTime.multipliedBy(WARMUP_MEASUREMENT_COUNT)));
-        TrafficWindow mixed = reportWindow(traffic.runReadsAndWrites("Reads and writes", measurementTime));
+        // The times precede the restart, after which the JIT compiler takes a third of the CPU time for a minute.
+        for (int index = 0; index < options.warmupWindowCount; index++) {
+            reportWindow(traffic.runReadsAndWrites("Warm-up", windowTime));
+        }
+        TrafficWindow mixed = reportWindow(traffic.runReadsAndWrites("Reads and writes", windowTime));
         TrafficWindow withoutDelay = reportWindow(traffic.runWrites("No delay", measurementTime));
         node.setDiskDelay(new DiskDelay(options.readDelayMicros, 0));
         TrafficWindow withReadDelay = reportWindow(traffic.runWrites("Read delay", measurementTime));
@@ -201,6 +197,12 @@ public final class StoreBench {
         TrafficWindow withCheckpointDelays =
                 reportWindow(traffic.runWrites("Checkpoint read and sync delay", windowTime));
         node.setDiskDelay(DiskDelay.NONE);
+
+        node.restartNode(mode);
+        long fileBytes = withCheckpointDelays.fileBytes();
+        ColdReads coldReads = probes.measureColdReads();
+        long[] rowBytesByGroup = probes.measureRowBytes();
+        GroupRead groupRead = probes.measureGroupRead(rowBytesByGroup, options.readDelayMicros);
         workload.verifyGroups();
 
         double overdueBytesPerCommit = overdueBytes
@@ -220,7 +222,7 @@ public final class StoreBench {
                         withoutDelay.getCommitsPerSecond()),
                 groupRead,
                 (double) fileBytes / Arrays.stream(rowBytesByGroup).sum(),
-                Stream.concat(windows.stream(), Stream.of(mixed, withoutDelay, withReadDelay, withBothDelays))
+                Stream.concat(windows.stream(), Stream.of(mixed, withoutDelay, withReadDelay, withBothDelays, withCheckpointDelays))
                         .toList());
     }
 

@@ -64,6 +64,13 @@ public final class StoreBenchOptions {
     public int erasureWindowCount = StoreBench.WINDOWS_PER_ERASURE_PERIOD;
 
     @Option(
+            names = "--warmup-windows",
+            paramLabel = "N",
+            description =
+                    "Windows of reads and writes before the CPU time is measured, for the JIT compiler. Default: ${DEFAULT-VALUE}.")
+    public int warmupWindowCount = 4;
+
+    @Option(
             names = "--read-delay",
             paramLabel = "MICROSECONDS",
             description =
@@ -99,6 +106,7 @@ public final class StoreBenchOptions {
         checkRange("--min-aging-windows", minAgingWindowCount, 1, 10_000);
         checkRange("--max-aging-windows", maxAgingWindowCount, minAgingWindowCount, 10_000);
         checkRange("--erasure-windows", erasureWindowCount, 0, 10_000);
+        checkRange("--warmup-windows", warmupWindowCount, 0, 10_000);
         checkRange("--read-delay", readDelayMicros, 0, 100_000);
         checkRange("--sync-delay", syncDelayMicros, 0, 100_000);
         return model;

@@ -56,7 +56,7 @@ public record StoreBenchText(StoreBenchResult result) {
     static String formatWindow(TrafficWindow window) {
         return String.format(
                 Locale.ROOT,
-                "%s: day %.1f, %,d MB, %.1f%% garbage, %,.0f commits/s, %.0f%% stalled; for each commit %.2f KB of pages, %.2f checkpoint reads",
+                "%s: day %.1f, %,d MB, %.1f%% garbage, %,.0f commits/s, %.0f%% stalled; for each commit %.2f KB of pages, %.2f checkpoint reads; for each transaction %.2f reads, %.0f microseconds",
                 window.label(),
                 window.ageDays(),
                 window.fileBytes() / 1_000_000,
@@ -64,7 +64,9 @@ public record StoreBenchText(StoreBenchResult result) {
                 window.getCommitsPerSecond(),
                 100 * window.stalledFraction(),
                 window.pageBytesPerCommit() / 1e3,
-                window.checkpointReadsPerCommit());
+                window.checkpointReadsPerCommit(),
+                window.requestReadsPerTransaction(),
+                window.cpuMicrosPerTransaction());
     }
 
     private String formatRow(String label, ToDoubleFunction<StoreCosts> getValue) {

@@ -16,6 +16,7 @@ import io.kopra.cli.framework.Json;
 import io.kopra.cli.scalemodel.ModelEnvironment.Conditions;
 import io.kopra.client.AdminClient;
 import io.kopra.core.membership.ShardMaps;
+import io.kopra.server.MappedSyncWatermark;
 import io.kopra.server.launch.NodeJvm;
 import io.kopra.storage.groupstore.GroupStoreSettings;
 import java.io.Closeable;
@@ -150,6 +151,8 @@ public final class ModelNodeProcess implements ModelNode, Closeable {
         stopped.getOutputStream().close();
         int exitStatus = stopped.onExit().join().exitValue();
         saveState();
+        // Otherwise a second copy of this directory would count as a rollback of the first, and would not start.
+        MappedSyncWatermark.deleteWatermark(getDataDirectory());
         if (exitStatus != 0) {
             throw new IOException("The node exited with status %d: see %s".formatted(exitStatus, getLogFile()));
         }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
 
 /** An in-memory WAL directory with injected failures and power loss. */
@@ -24,6 +25,7 @@ public final class FaultyDirectory implements WalDirectory {
     private boolean ignoresSyncs;
     private boolean isFull;
     private final AtomicLong readCount = new AtomicLong();
+    private final AtomicLong batchCount = new AtomicLong();
     private long capacityBytes = Long.MAX_VALUE;
 
     /** Lets {@code operationCount} modifying operations succeed, and fails the next one. */
@@ -33,6 +35,16 @@ public final class FaultyDirectory implements WalDirectory {
 
     public long getReadCount() {
         return readCount.get();
+    }
+
+    public long getBatchCount() {
+        return batchCount.get();
+    }
+
+    @Override
+    public void readRanges(List<FileRange> ranges, ObjIntConsumer<byte[]> sink) {
+        batchCount.incrementAndGet();
+        WalDirectory.super.readRanges(ranges, sink);
     }
 
     public synchronized void failNextSync() {

@@ -2,6 +2,7 @@ package io.kopra.core.environment;
 
 import com.google.common.hash.PrimitiveSink;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * The rows of one group in a {@link StoreSnapshot}, which are read in place. One thread uses it, and closes it promptly,
@@ -22,6 +23,9 @@ public interface GroupRows extends AutoCloseable {
 
     /** Passes the value of {@code key} to {@code sink}, if the row exists. */
     void readValue(byte[] key, ValueSink sink);
+
+    /** Overlaps the disk reads that {@link #readValue} will need for {@code keys}, if the mode is {@link ReadMode#BLOCKING}. */
+    default void prefetchValues(List<byte[]> keys) {}
 
     /** Visits the keys from {@code start} up to, and excluding, {@code end}, in unsigned byte order or its reverse. */
     void scanRows(byte[] start, byte[] end, boolean isReverse, RowSink sink);

@@ -77,6 +77,9 @@ final class CachedRows {
             ReadMode mode) {
         encoder.startResponse(requestId, source.version());
         try (GroupRows storedRows = snapshot.openGroup(groupKey, mode)) {
+            if (mode == ReadMode.BLOCKING && queries.size() > 1) {
+                storedRows.prefetchValues(listKeys(queries, source.space().getPrefixByte()));
+            }
             GroupRows rows = source.unwrittenEffects().isEmpty()
                     ? storedRows
                     : new OverlaidRows(storedRows, source.space(), source.unwrittenEffects());
@@ -87,6 +90,17 @@ final class CachedRows {
         } catch (CacheMissException _) {
             return null;
         }
+    }
+
+    private static List<byte[]> listKeys(List<RowQuery> queries, byte prefixByte) {
+        List<byte[]> keys = new ArrayList<>(queries.size());
+        for (RowQuery query : queries) {
+            if (query instanceof RowQuery.Get(byte[] key)) {
+                key[0] = prefixByte;
+                keys.add(key);
+            }
+        }
+        return keys;
     }
 
     private void executeQuery(RowQuery query, byte prefixByte, GroupRows rows) {

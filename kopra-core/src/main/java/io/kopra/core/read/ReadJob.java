@@ -12,6 +12,8 @@ import io.kopra.core.replica.RowView;
 import io.kopra.core.routing.CallStage;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.transaction.QueryExecutor;
+import io.kopra.core.transaction.RowSpace;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +71,9 @@ final class ReadJob {
     /** Runs on a worker. */
     ReadJob executeQueries(RowView rows) {
         try {
+            if (getQueries().size() > 1) {
+                rows.prefetchValues(listKeys());
+            }
             response = createResponse(new MeteredReader(rows, largePermit));
         } catch (KopraException e) {
             response = header.toBuilder().setError(e.getError()).build();
@@ -96,6 +101,16 @@ final class ReadJob {
 
     private List<Query> getQueries() {
         return call.getRequest().getRead().getQueriesList();
+    }
+
+    private List<byte[]> listKeys() {
+        List<byte[]> keys = new ArrayList<>();
+        for (Query query : getQueries()) {
+            if (query.hasGet()) {
+                keys.add(RowSpace.getUserSpace(state).encodeKey(query.getGet()).toByteArray());
+            }
+        }
+        return keys;
     }
 
     /**

@@ -12,6 +12,7 @@ import io.kopra.core.environment.GroupRows;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.StoreSnapshot;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,13 @@ public final class RowView implements RowReader, AutoCloseable {
     @Override
     public QueryResult scanRows(Scan scan) {
         return overlay.readThrough(storedRows).scanRows(scan);
+    }
+
+    /** Calls {@link GroupRows#prefetchValues}. */
+    public void prefetchValues(List<byte[]> keys) {
+        try (GroupRows rows = snapshot.openGroup(groupKey.toByteArray(), ReadMode.BLOCKING)) {
+            rows.prefetchValues(keys);
+        }
     }
 
     /** Shows each stored row to {@code monitor}. If that returns false, the page is wrong and must be discarded. */

@@ -54,6 +54,31 @@ final class GroupReader implements GroupRows {
     }
 
     @Override
+    public void prefetchValues(List<byte[]> keys) {
+        if (access != Access.BLOCKING || keys.size() < 2) {
+            return;
+        }
+        ValuePrefetcher prefetcher = new ValuePrefetcher(reader, getRoot());
+        for (byte[] key : keys) {
+            if (!isInMemtable(key)) {
+                prefetcher.addKey(key);
+            }
+        }
+        while (prefetcher.readNextPages()) {
+            gate.recordProgress();
+        }
+    }
+
+    private boolean isInMemtable(byte[] key) {
+        for (MemtableRows rows : layers) {
+            if (rows.findValue(key) != 0 || rows.findDeletedRange(key) != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
     public void scanRows(byte[] start, byte[] end, boolean isReverse, RowSink sink) {
         KeyRange range = new KeyRange(start, end);
         byte[] exitBound = range.getExitBound(isReverse);

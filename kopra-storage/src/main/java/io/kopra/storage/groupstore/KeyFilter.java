@@ -5,7 +5,7 @@ import com.google.common.hash.Hashing;
 /** A Bloom filter of the keys of a delta. It is part of the group's root, which stays in memory. An empty filter contains every key. */
 final class KeyFilter {
     /** One byte for each key gives 3% false positives. Each checkpoint writes the whole root, so larger deltas get less. */
-    static final int MAX_BYTES = 127;
+    static final int MAX_BYTES = 255;
 
     /** Makes false positives rare in the smallest deltas. */
     private static final int SPARE_BYTES = 4;

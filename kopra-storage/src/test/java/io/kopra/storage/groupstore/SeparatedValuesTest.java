@@ -57,6 +57,30 @@ class SeparatedValuesTest {
     }
 
     @Test
+    void prefetchReadsEachLevelOfManyKeysInOneBatch() throws IOException {
+        putRows(0, IntStream.range(100, 120), 1);
+        putRows(0, IntStream.of(1_900), 1);
+        fixture.openStore();
+        List<Integer> rows = List.of(7, 110, 700, 1_300, 1_900, ROW_COUNT);
+        long startCount = fixture.directory.getBatchCount();
+
+        countReads(snapshot -> {
+            try (GroupRows group = snapshot.openGroup(createGroupKey(0).toByteArray(), ReadMode.BLOCKING)) {
+                group.prefetchValues(rows.stream()
+                        .map(row -> TestBatches.createKey(row).toByteArray())
+                        .toList());
+            }
+        });
+
+        assertThat(fixture.directory.getBatchCount() - startCount)
+                .as("the top pages, the leaves and the values")
+                .isEqualTo(3);
+        countReads(snapshot -> rows.forEach(row -> assertThat(
+                        snapshot.getRow(createGroupKey(0), TestBatches.createKey(row), ReadMode.CACHE_ONLY))
+                .isEqualTo(row == ROW_COUNT ? null : createValue(0, row, row == 110 || row == 1_900 ? 1 : 0))));
+    }
+
+    @Test
     void backgroundScanReadsLongRunsAndEvictsNothing() throws IOException {
         fixture.openStore();
         countReads(snapshot -> readRow(snapshot, ReadMode.BLOCKING));

@@ -45,10 +45,4 @@ record CheckpointOutput(Map<Kind, SegmentWriter> writers, Victims victims, boole
         }
         return false;
     }
-
-    void finishSegments() throws IOException {
-        for (SegmentWriter writer : writers.values()) {
-            writer.finishSegment();
-        }
-    }
 }

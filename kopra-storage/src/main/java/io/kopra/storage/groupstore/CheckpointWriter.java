@@ -36,6 +36,9 @@ final class CheckpointWriter {
     /** The checkpoint pauses while it is on course to end before the next memtable is this full. */
     private static final double PACED_FILL_FRACTION = 0.5;
 
+    /** A checkpoint that ends when the next memtable is this full has nearly stalled the writes. */
+    private static final double LATE_FILL_FRACTION = 0.7;
+
     private interface Task {
         void runTask(GroupWriter writer) throws IOException;
     }
@@ -52,6 +55,7 @@ final class CheckpointWriter {
     private final Memtable victimKeys;
     private final CheckpointOutput output;
     private final IndexStore.Batch batch;
+    private final Executor helperExecutor;
 
     private final List<Task> tasks = new ArrayList<>();
     private final Set<ByteBuffer> sweptGroupKeys = new HashSet<>();
@@ -69,7 +73,8 @@ final class CheckpointWriter {
             boolean omitsSlicedRows,
             Memtable victimKeys,
             CheckpointOutput output,
-            IndexStore.Batch batch) {
+            IndexStore.Batch batch,
+            Executor helperExecutor) {
         this.settings = settings;
         this.reader = reader;
         this.roots = roots;
@@ -80,14 +85,16 @@ final class CheckpointWriter {
         this.victimKeys = victimKeys;
         this.output = output;
         this.batch = batch;
+        this.helperExecutor = helperExecutor;
     }
 
     /**
      * Returns when the segments are durable and the batch is complete. No thread is running when it throws.
      *
+     * @param startsBehind makes the helpers join at once
      * @param pauseAction spreads the work over time, so that it takes neither a whole core nor the disk from the commits
      */
-    void writeCheckpoint(ErasureSweep.@Nullable Step sweepStep, Executor helperExecutor, Runnable pauseAction)
+    void writeCheckpoint(ErasureSweep.@Nullable Step sweepStep, boolean startsBehind, Runnable pauseAction)
             throws IOException {
         planTasks();
         if (sweepStep != null) {
@@ -96,24 +103,16 @@ final class CheckpointWriter {
         }
         runTasks(_ -> {
             double fillFraction = getFillFraction();
-            if (fillFraction < PACED_FILL_FRACTION * getProgress() + MAX_LAG_FRACTION / 2) {
-                if (output.syncStep()) {
-                    pauseAction.run();
-                }
-            } else if (fillFraction > getProgress() + MAX_LAG_FRACTION && helperPermits.tryAcquire()) {
-                helperExecutor.execute(() -> {
-                    runTasks(_ -> {});
-                    helperPermits.release();
-                });
+            if (startsBehind) {
+                startHelpers(MAX_HELPER_COUNT);
+            } else if (fillFraction > getProgress() + MAX_LAG_FRACTION) {
+                startHelpers(1);
+            } else if (fillFraction < PACED_FILL_FRACTION * getProgress() + MAX_LAG_FRACTION / 2 && output.syncStep()) {
+                pauseAction.run();
             }
         });
-        helperPermits.acquireUninterruptibly(MAX_HELPER_COUNT);
-        Throwable failure = firstFailure.get();
-        if (failure != null) {
-            Throwables.throwIfUnchecked(failure);
-            throw (IOException) failure;
-        }
-        output.finishSegments();
+        awaitHelpers();
+        finishSegments(startsBehind);
         Set<Integer> emptiedNumbers = new HashSet<>(output.victims().listEmptiedNumbers());
         if (sweepStep != null) {
             reader.segments.getLiveSegments().stream()
@@ -122,6 +121,60 @@ final class CheckpointWriter {
         }
         LeakedPages.freeLeakedPages(reader, previous, emptiedNumbers);
         reader.segments.prepareChanges(batch, emptiedNumbers);
+    }
+
+    private void startHelpers(int maxCount) {
+        for (int count = 0; count < maxCount && nextTaskIndex.get() < tasks.size(); count++) {
+            if (!tryStartHelper(() -> runTasks(_ -> {}))) {
+                return;
+            }
+        }
+    }
+
+    private boolean tryStartHelper(Runnable work) {
+        if (!helperPermits.tryAcquire()) {
+            return false;
+        }
+        try {
+            helperExecutor.execute(() -> {
+                work.run();
+                helperPermits.release();
+            });
+        } catch (RuntimeException | Error e) {
+            helperPermits.release();
+            firstFailure.compareAndSet(null, e);
+        }
+        return true;
+    }
+
+    /** Throws the first failure of any thread. */
+    private void awaitHelpers() throws IOException {
+        helperPermits.acquireUninterruptibly(MAX_HELPER_COUNT);
+        helperPermits.release(MAX_HELPER_COUNT);
+        Throwable failure = firstFailure.get();
+        if (failure != null) {
+            Throwables.throwIfUnchecked(failure);
+            throw (IOException) failure;
+        }
+    }
+
+    /** Parallel syncs end sooner, but may delay the WAL's. */
+    private void finishSegments(boolean isParallel) throws IOException {
+        for (SegmentWriter writer : output.writers().values()) {
+            Runnable finishAction = () -> {
+                try {
+                    if (firstFailure.get() == null) {
+                        writer.finishSegment();
+                    }
+                } catch (IOException | RuntimeException | Error e) {
+                    firstFailure.compareAndSet(null, e);
+                }
+            };
+            if (!isParallel || !writer.hasOpenSegment() || !tryStartHelper(finishAction)) {
+                finishAction.run();
+            }
+        }
+        awaitHelpers();
     }
 
     /** Precedes all tasks, which skip these groups. One thread does it, so that the values of consecutive groups are adjacent. */
@@ -177,6 +230,11 @@ final class CheckpointWriter {
 
     private boolean wasSwept(GroupKey group) {
         return !sweptGroupKeys.isEmpty() && sweptGroupKeys.contains(ByteBuffer.wrap(group.bytes()));
+    }
+
+    /** Returns whether the next checkpoint should start with its helpers. */
+    boolean hasEndedBehind() {
+        return getFillFraction() > LATE_FILL_FRACTION;
     }
 
     private double getFillFraction() {

@@ -1,5 +1,6 @@
 package io.kopra.storage.groupstore;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Runnables;
 import io.kopra.storage.DiskFullException;
 import io.kopra.storage.wal.BlockBuffer;
@@ -41,6 +42,7 @@ final class Checkpointer {
     private volatile StoreProgress durableProgress;
     private int durableNumber;
     private long lastWrittenBytes;
+    private boolean isBehind;
 
     Checkpointer(
             GroupStoreSettings settings,
@@ -150,8 +152,8 @@ final class Checkpointer {
             ErasureSweep.Step sweepStep = plan.sweepBytes() == 0 ? null : sweep.startStep(plan.sweepBytes());
 
             CheckpointWriter writer = new CheckpointWriter(
-                    settings, reader, roots, generation, memtable, omitsSlicedRows, victimKeys, output, batch);
-            writer.writeCheckpoint(sweepStep, resources.helperExecutor(), pauseAction);
+                    settings, reader, roots, generation, memtable, omitsSlicedRows, victimKeys, output, batch, resources.helperExecutor());
+            writer.writeCheckpoint(sweepStep, isBehind, pauseAction);
             batch.commitBatch(progress);
             segments.countStep();
 
@@ -170,6 +172,7 @@ final class Checkpointer {
                     memtable.equals(generation.frozen()) ? null : generation.frozen(),
                     new Checkpoint(number, resources.index().openView())));
             writer.evictFreedPages();
+            isBehind = writer.hasEndedBehind();
         } catch (DiskFullException e) {
             roots.discardChanges();
             segments.discardChanges();
@@ -200,11 +203,14 @@ final class Checkpointer {
 
     /** Returns as many victims as have keys that fit the memory of half a memtable. */
     private List<Segment> collectVictimKeys(List<Segment> victims, Memtable victimKeys) throws IOException {
+        PageReader summaryReader = reader.copyReader();
+        summaryReader.readAhead(Lists.transform(victims, SegmentSummary::createRef));
         int count = 0;
         while (count < victims.size()
                 && (count == 0 || victimKeys.getPublishedBytes() < settings.memtableBytes() / 2)) {
             segments.countStep();
-            SegmentSummary.collectKeys(victims.get(count++), resources.memory(), victimKeys, settings.memtableBytes());
+            PageRef ref = SegmentSummary.createRef(victims.get(count++));
+            SegmentSummary.collectKeys(summaryReader.readRecord(ref), ref.address(), resources.memory(), victimKeys, settings.memtableBytes());
         }
         return victims.subList(0, count);
     }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class SegmentSummary {
     private static final int SEGMENT_BYTES_PER_SUMMARY_BYTE = 16;
 
+    /** Freeing native memory interrupts every thread of the JVM. */
+    private static final int MAX_HEAP_BYTES = 1 << 20;
+
     private static final int DELTA_TAG = 0;
     private static final int TREE_PAGE_TAG = 1;
     private static final int VALUE_TAG = 2;
@@ -76,15 +79,24 @@ final class SegmentSummary {
         return keys.isValid;
     }
 
+    /** Returns the address and the stored size of a segment's summary. */
+    static PageRef createRef(Segment segment) {
+        return new PageRef(
+                PageRef.createAddress(segment.number, segment.usage.pageBytes()),
+                segment.usage.summaryBytes(),
+                0,
+                PageRef.VALUE_LEVEL,
+                1);
+    }
+
     /**
-     * Adds the groups of a segment's summary to {@code victimKeys}, with their first keys as rows until it has {@code
-     * maxBytes}. Release 0.2.0 wrote summaries of any size, so the summary stays outside the heap.
+     * Adds the groups of a summary's verified {@code record} to {@code victimKeys}, with their first keys as rows until it has {@code
+     * maxBytes}. Release 0.2.0 wrote summaries of any size, so a large summary stays outside the heap.
      */
-    static void collectKeys(Segment segment, MemorySource memory, Memtable victimKeys, int maxBytes)
-            throws IOException {
-        long address = PageRef.createAddress(segment.number, segment.usage.pageBytes());
-        ByteBuffer record = segment.readRecord(segment.usage.pageBytes(), segment.usage.summaryBytes());
-        MemorySource.Block summary = memory.allocateBlock(RecordCodec.checkContentBytes(record, address));
+    static void collectKeys(ByteBuffer record, long address, MemorySource memory, Memtable victimKeys, int maxBytes) {
+        int contentBytes = RecordCodec.checkContentBytes(record, address);
+        MemorySource.Block summary =
+                (contentBytes <= MAX_HEAP_BYTES ? MemorySource.HEAP : memory).allocateBlock(contentBytes);
         try {
             RecordCodec.decodeRecord(record, address, summary.buffer().duplicate());
             collectKeys(summary.buffer(), victimKeys, maxBytes);

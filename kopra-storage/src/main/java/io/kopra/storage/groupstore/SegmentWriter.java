@@ -66,6 +66,10 @@ final class SegmentWriter {
         return segment != null && syncAfterBytes(segment, BUFFERS_PER_STEP * buffer.capacity());
     }
 
+    synchronized boolean hasOpenSegment() {
+        return segment != null;
+    }
+
     /** Completes and syncs the current segment, if there is one. */
     synchronized void finishSegment() throws IOException {
         Segment finished = segment;

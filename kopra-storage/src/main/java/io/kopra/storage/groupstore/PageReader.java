@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * thread may use a reader, but only one may use a reader that reads ahead.
  */
 final class PageReader {
-    private static final int MAX_IDLE_BYTES = 256 << 10;
+    private static final int MAX_IDLE_BYTES = 1 << 20;
 
     final SegmentSet segments;
     final BlockCache cache;
@@ -43,6 +43,7 @@ final class PageReader {
     /** Bounds the memory of a reader that is kept for the next page of a scan. */
     void trimReadAhead() {
         if (readAheadBuffer != null) {
+            readAheadBuffer.dropPassedLeaves();
             readAheadBuffer.trimRecords(MAX_IDLE_BYTES);
         }
     }

@@ -8,8 +8,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** The records that one thread has read in batches, before it needs them. They stay outside the cache. */
@@ -21,9 +25,15 @@ final class ReadAheadBuffer {
 
     private static final int MAX_READ_BYTES = 256 << 10;
 
+    /** Covers the leaves of pointers that one read-ahead of values visits. */
+    private static final int KEPT_LEAF_COUNT = 8;
+
     private final SegmentSet segments;
     /** Not verified yet, by address, least recently used first. */
     private final SequencedMap<Long, byte[]> records = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
+    /** The buffered leaves that have been used, in the order of their last use. */
+    private final SequencedSet<Long> usedLeafAddresses = new LinkedHashSet<>();
 
     private long bufferedBytes;
 
@@ -44,6 +54,9 @@ final class ReadAheadBuffer {
             return null;
         }
         bufferedBytes -= isValue ? bytes.length : 0;
+        if (ref.level() == 0) {
+            usedLeafAddresses.addLast(ref.address());
+        }
         ByteBuffer record = ByteBuffer.wrap(isValue ? bytes : bytes.clone());
         RecordCodec.verifyRecord(record, ref.address());
         return record;
@@ -73,9 +86,18 @@ final class ReadAheadBuffer {
         trimRecords(2 * MAX_BATCH_BYTES);
     }
 
+    /** Drops the leaves that a scan has passed. The last ones used may have its next rows. */
+    void dropPassedLeaves() {
+        while (usedLeafAddresses.size() > KEPT_LEAF_COUNT) {
+            bufferedBytes -= Objects.requireNonNull(records.remove(usedLeafAddresses.removeFirst())).length;
+        }
+    }
+
     void trimRecords(int maxBytes) {
         while (bufferedBytes > maxBytes) {
-            bufferedBytes -= records.pollFirstEntry().getValue().length;
+            Map.Entry<Long, byte[]> oldest = records.pollFirstEntry();
+            usedLeafAddresses.remove(oldest.getKey());
+            bufferedBytes -= oldest.getValue().length;
         }
     }
 

@@ -11,7 +11,7 @@ final class TreeCursor extends RowCursor {
     /** A scan does not know its limit. This covers a typical page of a list, wherever in its leaf that starts. */
     private static final int FIRST_REQUEST_ROW_COUNT = 50;
 
-    private static final int FIRST_BACKGROUND_ROW_COUNT = 4 * Limits.DEFAULT_PAGE_ROWS;
+    private static final int FIRST_BACKGROUND_ROW_COUNT = 8 * Limits.DEFAULT_PAGE_ROWS;
     private static final int MAX_BYTES_PER_ROW = Limits.MAX_PAGE_BYTES / Limits.DEFAULT_PAGE_ROWS;
     private static final int READ_AHEAD_GROWTH_FACTOR = 4;
 

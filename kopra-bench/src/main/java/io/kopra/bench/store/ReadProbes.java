@@ -96,13 +96,18 @@ record ReadProbes(ModelNode node, ModelTraffic traffic, GroupSet groups, AdminCl
                 .limit(MAX_COLD_SAMPLE_COUNT)
                 .toArray();
         PageIo start = node.readSample().pageIo();
+        PageIo end = start;
+        int coldCount = 0;
         for (int group : sampledGroups) {
+            long previousReadCount = end.requestReadCount();
             traffic.runRead(operation, group);
+            end = node.readSample().pageIo();
+            // The node's start has cached a few mailboxes, or has replayed their rows.
+            coldCount += end.requestReadCount() > previousReadCount ? 1 : 0;
         }
-        PageIo end = node.readSample().pageIo();
         return new ColdRead(
-                (double) (end.requestStepCount() - start.requestStepCount()) / sampledGroups.length,
-                (double) (end.requestReadCount() - start.requestReadCount()) / sampledGroups.length);
+                (double) (end.requestStepCount() - start.requestStepCount()) / Math.max(1, coldCount),
+                (double) (end.requestReadCount() - start.requestReadCount()) / Math.max(1, coldCount));
     }
 
     private ReplicaStatus describeGroup(int group, DescribeReplicaRequest.Builder request) {

@@ -37,6 +37,7 @@ class BenchStoreTest {
             "--scale=" + MODEL.scaleFactor(),
             "--median-messages=" + MODEL.medianMessageCount(),
             "--real-commit-rate=" + MODEL.realCommitsPerSecond(),
+            "--warmup-windows=1",
             "--min-aging-windows=1",
             "--max-aging-windows=1");
     private static final int BODY_TABLE = 6;
@@ -59,9 +60,8 @@ class BenchStoreTest {
         for (String phase : List.of("without_erasure", "with_erasure")) {
             assertThat(getNumber(result, phase, "page_bytes_per_commit")).isPositive();
             assertThat(getNumber(result, phase, "index_bytes_per_commit")).isPositive();
-            // Most of these mailboxes have one page, and a starting node reads a few of them by itself.
             assertThat(getNumber(result, phase, "cold_reads", "list", "step_count"))
-                    .isBetween(0.9, getNumber(result, phase, "cold_reads", "list", "read_count"));
+                    .isBetween(1.0, getNumber(result, phase, "cold_reads", "list", "read_count"));
             assertThat(getNumber(result, phase, "file_bytes_per_row_byte")).isBetween(0.5, 2.0);
         }
 

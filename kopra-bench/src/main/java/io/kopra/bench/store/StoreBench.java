@@ -222,7 +222,9 @@ public final class StoreBench {
                         withoutDelay.getCommitsPerSecond()),
                 groupRead,
                 (double) fileBytes / Arrays.stream(rowBytesByGroup).sum(),
-                Stream.concat(windows.stream(), Stream.of(mixed, withoutDelay, withReadDelay, withBothDelays, withCheckpointDelays))
+                Stream.concat(
+                                windows.stream(),
+                                Stream.of(mixed, withoutDelay, withReadDelay, withBothDelays, withCheckpointDelays))
                         .toList());
     }
 

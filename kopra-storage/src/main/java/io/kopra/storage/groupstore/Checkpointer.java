@@ -152,7 +152,16 @@ final class Checkpointer {
             ErasureSweep.Step sweepStep = plan.sweepBytes() == 0 ? null : sweep.startStep(plan.sweepBytes());
 
             CheckpointWriter writer = new CheckpointWriter(
-                    settings, reader, roots, generation, memtable, omitsSlicedRows, victimKeys, output, batch, resources.helperExecutor());
+                    settings,
+                    reader,
+                    roots,
+                    generation,
+                    memtable,
+                    omitsSlicedRows,
+                    victimKeys,
+                    output,
+                    batch,
+                    resources.helperExecutor());
             writer.writeCheckpoint(sweepStep, isBehind, pauseAction);
             batch.commitBatch(progress);
             segments.countStep();
@@ -210,7 +219,12 @@ final class Checkpointer {
                 && (count == 0 || victimKeys.getPublishedBytes() < settings.memtableBytes() / 2)) {
             segments.countStep();
             PageRef ref = SegmentSummary.createRef(victims.get(count++));
-            SegmentSummary.collectKeys(summaryReader.readRecord(ref), ref.address(), resources.memory(), victimKeys, settings.memtableBytes());
+            SegmentSummary.collectKeys(
+                    summaryReader.readRecord(ref),
+                    ref.address(),
+                    resources.memory(),
+                    victimKeys,
+                    settings.memtableBytes());
         }
         return victims.subList(0, count);
     }

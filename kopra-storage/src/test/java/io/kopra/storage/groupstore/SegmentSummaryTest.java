@@ -54,7 +54,12 @@ class SegmentSummaryTest {
 
         Memtable victimKeys = new Memtable(new MemtableMemory(MemorySource.HEAP, MEMTABLE_BYTES), MEMTABLE_BYTES);
         PageRef ref = SegmentSummary.createRef(segment);
-        SegmentSummary.collectKeys(segment.readRecord(ref.getOffset(), ref.storedBytes()), ref.address(), MemorySource.HEAP, victimKeys, MEMTABLE_BYTES);
+        SegmentSummary.collectKeys(
+                segment.readRecord(ref.getOffset(), ref.storedBytes()),
+                ref.address(),
+                MemorySource.HEAP,
+                victimKeys,
+                MEMTABLE_BYTES);
         assertThat(victimKeys.getPublishedBytes()).isLessThan(MEMTABLE_BYTES + 2 * KEY_BYTES);
 
         fixture.settings = new GroupStoreSettings(MEMTABLE_BYTES, 1 << 20, 8 << 10, 48 << 10, SEGMENT_BYTES);

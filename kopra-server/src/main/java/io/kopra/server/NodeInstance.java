@@ -1,5 +1,9 @@
 package io.kopra.server;
 
+import io.kopra.server.security.RevocationList;
+import io.kopra.api.proto.RevokedKey;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.KopraException;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
@@ -75,6 +79,7 @@ final class NodeInstance {
     private final DiskStorage storage;
     private final DeployedProcedures procedures;
     private final Node node;
+    private final RevocationList revocations;
     private final AdmissionQueue admission;
     private final RequestQueue requests;
     private final RpcServer rpcServer;
@@ -134,6 +139,7 @@ final class NodeInstance {
             node = recoverNode(config);
             publishRouting();
             checkAddress(config);
+            revocations = new RevocationList(resources.getDataDirectory().getOpenPath(), monitor::getShardMap, this::repeatRevocation);
             Optional<String> clockProblem = localClockTrust.findProblem();
             if (clockProblem.isPresent()) {
                 throw new IOException(clockProblem.get());
@@ -252,7 +258,18 @@ final class NodeInstance {
                         new BackupTasks(config.network(), monitor::getShardMap, new NodeTaskHost(reactor, node)),
                         procedures,
                         storage::eraseDeletedData),
-                network);
+                network,
+                revocations::refreshKeyHashes);
+    }
+
+    private void repeatRevocation(RevokedKey key) {
+        reactor.submitEvent(Priority.CONTROL, () -> {
+            try {
+                node.changeMembership(MembershipChange.newBuilder().setRevokeKey(key).build(), _ -> {});
+            } catch (KopraException _) {
+                // The node does not run yet. RevocationList calls this again.
+            }
+        });
     }
 
     private Node recoverNode(NodeConfig config) throws IOException {
@@ -331,7 +348,7 @@ final class NodeInstance {
     }
 
     private List<String> listProblems() {
-        return Stream.of(localClockTrust.findProblem(), syncWatermark.findProblem(), procedures.findProblem())
+        return Stream.of(localClockTrust.findProblem(), syncWatermark.findProblem(), procedures.findProblem(), revocations.findProblem())
                 .flatMap(Optional::stream)
                 .toList();
     }

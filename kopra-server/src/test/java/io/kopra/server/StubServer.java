@@ -1,5 +1,6 @@
 package io.kopra.server;
 
+import java.util.Set;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
@@ -130,7 +131,7 @@ public final class StubServer implements AutoCloseable {
         FrameReceiver receiver = new FrameReceiver(frames::add, () -> CLUSTER_ID);
         network = new PeerNetwork(reactor, ioThreads, dialer, receiver, traffic);
         rpcServer = new RpcServer(
-                address, sslContext, ioThreads, new RpcServer.Services(kopraService, admin, network), limits);
+                address, sslContext, ioThreads, new RpcServer.Services(kopraService, admin, network, Set::of), limits);
         reactor.start(() -> Long.MAX_VALUE);
     }
 

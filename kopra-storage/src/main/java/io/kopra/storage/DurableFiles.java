@@ -39,7 +39,7 @@ public final class DurableFiles {
     }
 
     /** Atomically creates or replaces the file {@code name}. */
-    static void replaceFile(Path directory, String name, byte[] content) throws IOException {
+    public static void replaceFile(Path directory, String name, byte[] content) throws IOException {
         Path temporaryFile = Files.write(directory.resolve(name + TEMPORARY_SUFFIX), content);
         syncPath(temporaryFile);
         Files.move(temporaryFile, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);

@@ -1,5 +1,6 @@
 package io.kopra.cli.admin;
 
+import io.kopra.api.proto.ShardMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
@@ -85,13 +86,16 @@ public final class ProcedureDeployer {
 
     /** Commits {@code next} once its active version is loaded, and returns that version's procedure names. */
     public List<String> activateState(ProcedureState next, boolean allowsRemoval) throws InterruptedException {
-        Runnable deleteOldJars = prepareDeletion(getState(), next);
+        // Any other command that has uploaded a jar by now conflicts with this change.
+        Runnable deleteOtherJars = new JarStore(client, timeout).prepareDeletion(listJarHashes(next));
         List<String> names = loadOnNodes(ProcedureVersions.getActiveVersion(next));
         if (!allowsRemoval) {
             requireNoRemoval(names);
         }
-        membership.submitChange(view, MembershipChange.newBuilder().setSetProcedures(next));
-        deleteOldJars.run();
+        ShardMap shardMap = membership.submitChange(view, MembershipChange.newBuilder().setSetProcedures(next));
+        if (!next.equals(getState()) && !shardMap.getBackup().getIsRestoring()) {
+            deleteOtherJars.run();
+        }
         return names;
     }
 
@@ -111,26 +115,9 @@ public final class ProcedureDeployer {
         }
     }
 
-    /**
-     * Returns an action that deletes the jars that only {@code discarded} has. The deletion is based on a jar's present
-     * position, so it has no effect if another command uploads that jar meanwhile. A failed one only costs disk space.
-     */
-    private Runnable prepareDeletion(ProcedureState discarded, ProcedureState kept) {
-        Map<String, ValueResult> readsByGroupId = Maps.toMap(
-                Sets.difference(listJarGroupIds(discarded), listJarGroupIds(kept)),
-                groupId -> client.getValue(groupId, Key.fromBytes(ByteString.EMPTY), ReadMode.CURRENT, timeout));
-        Writes deletion = Writes.newBuilder()
-                .addMutations(Mutations.createDeleteRange(KeyRanges.ALL_KEYS))
-                .build();
-        return () -> readsByGroupId.forEach((groupId, read) -> {
-            var _ = client.commitWrites(groupId, read.position(), read.historyId(), deletion, timeout);
-        });
-    }
-
-    private static Set<String> listJarGroupIds(ProcedureState state) {
+    private static Set<String> listJarHashes(ProcedureState state) {
         return state.getVersionsList().stream()
                 .flatMap(version -> version.getJarHashesList().stream())
-                .map(JarStore::getGroupId)
                 .collect(Collectors.toSet());
     }
 

@@ -1,5 +1,7 @@
 package io.kopra.cli.campaign;
 
+import io.kopra.server.procedure.JarStore;
+import com.google.common.hash.Hashing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
@@ -46,6 +48,9 @@ class ProcedureDeploymentTest {
             assertThat(callProcedure(client)).isEqualTo(1);
 
             checkRefusals(cli);
+            Path refusedJar = compileJar("other", "", 9);
+            cli.runJson("procedure", "deploy", refusedJar).requireError(1, "PROCEDURE_REMOVED", NAME);
+            assertThat(isStored(client, refusedJar)).isTrue();
             waitUntilActive(cli, 1, 0);
             assertThat(callProcedure(client)).isEqualTo(1);
 
@@ -53,6 +58,7 @@ class ProcedureDeploymentTest {
             cli.runJson("procedure", "deploy", compileJar(NAME, "", 2)).requireSuccess();
             waitUntilActive(cli, 2, 1);
             assertThat(callProcedure(client)).isEqualTo(2);
+            assertThat(isStored(client, refusedJar)).isFalse();
             checkHomeWithoutTheJar(cluster, cli, client);
 
             assertThat(cli.runJson("status")
@@ -99,7 +105,11 @@ class ProcedureDeploymentTest {
                 """;
         cli.runJson("procedure", "deploy", compileJar(NAME, exitingInitializer, 9))
                 .requireError(1, "INVALID_JAR", "exited");
-        cli.runJson("procedure", "deploy", compileJar("other", "", 9)).requireError(1, "PROCEDURE_REMOVED", NAME);
+    }
+
+    private static boolean isStored(KopraClient client, Path jar) throws IOException {
+        String groupId = JarStore.getGroupId(Hashing.sha256().hashBytes(Files.readAllBytes(jar)).toString());
+        return client.getValue(groupId, Key.fromElements(0L), ReadMode.CURRENT, TIMEOUT).value() != null;
     }
 
     /** A file in place of its directory keeps the group's home from fetching version 2. */

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
 
-/** Ends the access of the keys that the shard map revokes. Only the handshake thread calls it. */
+/** Ends the access of the keys that are revoked. Only the handshake thread calls it. */
 final class RevocationEnforcer {
     static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
@@ -26,16 +26,15 @@ final class RevocationEnforcer {
     private static final Duration CLOSE_DELAY = Duration.ofSeconds(2);
 
     private final RateLimiter logRate = RateLimiter.create(1);
-    private final Supplier<ShardMap> shardMapReader;
+    private final Supplier<Set<String>> keyHashReader;
 
     /** A socket's own thread removes it. */
     private final Map<Channel, Credential> credentialsBySocket = new ConcurrentHashMap<>();
 
-    private List<RevokedKey> revokedKeys = List.of();
     private Set<String> revokedKeyHashes = Set.of();
 
-    RevocationEnforcer(Supplier<ShardMap> shardMapReader) {
-        this.shardMapReader = shardMapReader;
+    RevocationEnforcer(Supplier<Set<String>> keyHashReader) {
+        this.keyHashReader = keyHashReader;
     }
 
     void addSocket(Channel socket, Credential credential) {
@@ -46,10 +45,9 @@ final class RevocationEnforcer {
     }
 
     void closeRevokedSockets() {
-        List<RevokedKey> keys = shardMapReader.get().getRevokedKeysList();
-        if (!keys.equals(revokedKeys)) {
-            revokedKeys = keys;
-            revokedKeyHashes = Set.copyOf(Lists.transform(keys, RevokedKey::getKeyHash));
+        Set<String> keyHashes = keyHashReader.get();
+        if (!keyHashes.equals(revokedKeyHashes)) {
+            revokedKeyHashes = keyHashes;
             credentialsBySocket.forEach(this::closeIfRevoked);
         }
     }

@@ -1,5 +1,6 @@
 package io.kopra.server.rpc;
 
+import java.util.Set;
 import static io.kopra.server.rpc.GrpcConnections.requireRole;
 
 import com.google.common.base.Throwables;
@@ -51,7 +52,7 @@ public final class RpcServer {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
     /** The services of one node. */
-    public record Services(KopraService kopra, BindableService admin, PeerNetwork peers) {
+    public record Services(KopraService kopra, BindableService admin, PeerNetwork peers, Supplier<Set<String>> revokedKeyHashes) {
         /** Returns a refusal if a client has called another member. Any other address may be an alias or a load balancer. */
         @Nullable
         String findMisdirection(@Nullable String calledAddress) {
@@ -86,7 +87,7 @@ public final class RpcServer {
         connectionLimiter = new ConnectionLimiter(limits);
         evictor = new StalledStreamEvictor(services.kopra());
         grpcConnections = new GrpcConnections(services.kopra(), connectionLimiter, evictor);
-        RevocationEnforcer revocations = new RevocationEnforcer(services.kopra()::getShardMap);
+        RevocationEnforcer revocations = new RevocationEnforcer(services.revokedKeyHashes());
         acceptor = new ConnectionAcceptor(
                 sslContext,
                 connectionLimiter,

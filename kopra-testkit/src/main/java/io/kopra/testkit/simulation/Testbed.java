@@ -1,6 +1,7 @@
 package io.kopra.testkit.simulation;
 
 import io.kopra.core.model.SupportedVersions;
+import io.kopra.testkit.simulation.check.ProcedureVersionChecker;
 import io.kopra.testkit.simulation.check.SafetyChecker;
 import io.kopra.testkit.simulation.check.VersionChecker;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
@@ -22,6 +23,7 @@ record Testbed(SimulatedCluster cluster, ActionRegistry registry, SafetyChecker 
         cluster.addProcedure(registry);
         cluster.addObserver(checker);
         cluster.addObserver(new VersionChecker());
+        cluster.addObserver(new ProcedureVersionChecker(() -> checker.hasPermittedLoss() || cluster.getMembership().hasPermittedMapLoss()));
         return new Testbed(cluster, registry, checker, new SimulatedClient(cluster, random.splitRandom(), checker));
     }
 }

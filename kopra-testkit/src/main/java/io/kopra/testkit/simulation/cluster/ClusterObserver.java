@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.cluster;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
@@ -32,6 +33,9 @@ public interface ClusterObserver {
     default void onCallSubmitted(Machine machine, Call call) {}
 
     default void onCallAnswered(Machine machine, Call call, Response response) {}
+
+    /** The execution may never commit. */
+    default void onProcedureExecuted(String groupId, long basePosition, ByteString argument, int versionNumber) {}
 
     /** The process has ended, so its calls get no response. */
     default void onProcessStopped(Machine machine) {}

@@ -33,6 +33,7 @@ public final class Machine {
     private final Hardware hardware;
     private final MachineData data;
     private final Suspension downtime = new Suspension();
+    private final Suspension procedureLoads = new Suspension();
     private final Map<String, Long> endedProcessCounters = new TreeMap<>();
     private @Nullable NodeProcess process;
 
@@ -108,6 +109,11 @@ public final class Machine {
 
     Map<String, Procedure> getProcedures() {
         return hasProcedures ? cluster.getProcedures() : Map.of();
+    }
+
+    /** While suspended, the machine's process loads no deployed version of the procedures. */
+    public Suspension getProcedureLoads() {
+        return procedureLoads;
     }
 
     public Hardware getHardware() {

@@ -89,7 +89,7 @@ final class NodeProcess implements Workers {
                         machine.getData().handleDataLoss(reason);
                         throw new Killed();
                     });
-            node = new Node(nodeSettings, environment, machine.getProcedures());
+            node = new Node(nodeSettings, environment, new SimulatedProcedures(cluster, machine, this));
             scheduleIteration();
         });
     }

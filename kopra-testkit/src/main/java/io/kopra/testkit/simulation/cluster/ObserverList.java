@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.cluster;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
@@ -63,6 +64,11 @@ public final class ObserverList implements ClusterObserver {
     @Override
     public void onCallAnswered(Machine machine, Call call, Response response) {
         observers.forEach(observer -> observer.onCallAnswered(machine, call, response));
+    }
+
+    @Override
+    public void onProcedureExecuted(String groupId, long basePosition, ByteString argument, int versionNumber) {
+        observers.forEach(observer -> observer.onProcedureExecuted(groupId, basePosition, argument, versionNumber));
     }
 
     @Override

@@ -51,6 +51,7 @@ public enum FaultKind {
     DRAINED_NODE(MembershipFaults::drainNode),
     DECOMMISSIONED_NODE(MembershipFaults::decommissionNode),
     REPLACED_NODE(MembershipFaults::replaceNode),
+    DEPLOYMENT(DeploymentFaults::deployVersions),
     REPLICA_LIMIT(MembershipFaults::limitReplicas),
     SHARD_RESET(MembershipFaults::resetShards),
     DAMAGED_LAST_FRAME(MembershipFaults::damageLastFrames),

@@ -115,6 +115,15 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot load the deployed procedures. `kopra status` has the reason."
 
+      - alert: KopraMoveStalled
+        expr: >
+          max by (job) (kopra_pending_moves > 0 and changes(kopra_pending_moves[30m]) == 0)
+          and sum by (job) (rate(kopra_copied_bytes_total[30m])) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shards wait to move, and no node copies any. `kopra status` has the reason."
+
       - alert: KopraBackupOverdue
         expr: time() - max by (job) (kopra_last_backup_timestamp_seconds) > 26 * 3600
         for: 1h

@@ -124,6 +124,29 @@ describe("console", () => {
     assert.deepEqual(pageErrors, []);
   });
 
+  test("shows the release, and a move with its progress", async () => {
+    await waitForText("#operations > div", /^Release\d\.\d\.\dcluster version \d$/);
+    await waitForText("#operations > div", "Movesnone");
+    await waitForText("#operations > div", "Last backupnone");
+    for (const { releases, highestVersion, expectedText } of [
+      { releases: ["9.0", "9.1", "9.1", "9.0", "9.0"], highestVersion: 0, expectedText: "2 of 5run 9.1; 3 run 9.0" },
+      { releases: ["9.1", "9.1", "9.1", "9.1", "9.1"], highestVersion: 99, expectedText: "kopra upgrade finalize" },
+    ]) {
+      await page.route("**/api/state", async (route) => {
+        const state = await (await route.fetch()).json();
+        releases.forEach((release, index) => Object.assign(state.cluster.nodes[index], { release, highest_cluster_version: highestVersion }));
+        Object.assign(state.cluster, { pending_move_count: 30, copying_shard_count: 4, backfill_group_count: 7, last_backup_age_seconds: 7_200 });
+        await route.fulfill({ json: { ...state, peak_pending_move_count: 40 } });
+      });
+      await waitForText("#operations > div", expectedText);
+      await waitForText("#operations > div", "Moves30shards to gocopying 4 shards; rows of 7 groups left");
+      await waitForText("#operations > div", "Last backup2");
+      assert.equal(await page.locator("#operations progress").first().getAttribute("value"), "0.25");
+      await saveScreenshot("move-and-upgrade");
+      await page.unrouteAll({ behavior: "wait" });
+    }
+  });
+
   test("shows a group id that contains HTML as text", async () => {
     assert.deepEqual(await once(startCommand("put", HTML_GROUP_ID, "key", "value", "--timeout", "60"), "exit"), [0, null]);
     // The benchmark chooses its own group ids, so this one is added to the real response.

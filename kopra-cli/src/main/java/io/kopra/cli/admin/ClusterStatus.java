@@ -1,5 +1,6 @@
 package io.kopra.cli.admin;
 
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param shardsMissingVotes shards in which some site has no live, voting member
  * @param shardsMissingRows shards with a rebuilt voter that has not fetched all its rows, or with none since a disk was lost
  * @param pendingMoveCount the voters of shards that are not yet on their intended nodes
+ * @param copyingShardCount the shards that live nodes are copying, for a move or after a lost disk
+ * @param backfillGroupCount the groups whose rows live nodes have yet to fetch in those copies
  * @param laggingGroupCount summed over the live nodes
  * @param isFullyReplicated every voter is live and voting, and knows of no change that it lacks
  * @param isRestoring a restore of the cluster is unfinished, so no message is delivered
@@ -48,9 +51,12 @@ public record ClusterStatus(
         int shardsMissingVotes,
         int shardsMissingRows,
         long pendingMoveCount,
+        long copyingShardCount,
+        long backfillGroupCount,
         long laggingGroupCount,
         boolean isFullyReplicated,
         boolean isRestoring,
+        int clusterVersion,
         int procedureVersion,
         @Nullable Long lastBackupAgeSeconds,
         long outboxGroupCount,
@@ -109,9 +115,12 @@ public record ClusterStatus(
                 shardsMissingVotes,
                 shardsMissingRows,
                 ShardMaps.countPendingMoves(shardMap),
+                sumStatuses(results, status -> status.getLearningShardCount() + status.getJoiningShardCount()),
+                sumStatuses(results, NodeStatus::getBackfillGroupCount),
                 nodes.stream().mapToLong(NodeSummary::laggingGroupCount).sum(),
                 isFullyReplicated && shardsMissingVotes == 0 && shardsMissingRows == 0,
                 shardMap.getBackup().getIsRestoring(),
+                ClusterVersions.getVersion(shardMap),
                 shardMap.getProcedures().getActiveNumber(),
                 lastBackupMillis == 0 ? null : Math.max(0, System.currentTimeMillis() - lastBackupMillis) / 1000,
                 nodes.stream().mapToLong(NodeSummary::outboxGroupCount).sum(),

@@ -55,7 +55,7 @@ public final class StatusCommand implements KopraCommand {
 
     private static String formatStatus(ClusterStatus status, @Nullable CatchUp catchUp) {
         List<String> lines = new ArrayList<>();
-        lines.add("Cluster %s, shard map version %d".formatted(status.clusterId(), status.shardMapVersion()));
+        lines.add("Cluster %s, cluster version %d, shard map version %d".formatted(status.clusterId(), status.clusterVersion(), status.shardMapVersion()));
         lines.add("Live nodes:       %d of %d, %s"
                 .formatted(
                         status.liveNodeCount(),
@@ -67,9 +67,13 @@ public final class StatusCommand implements KopraCommand {
                         : "%d more of %d sites"
                                 .formatted(
                                         status.faultTolerance(), status.sites().size())));
-        if (status.shardsMissingVotes() + status.shardsMissingRows() + status.pendingMoveCount() > 0) {
-            lines.add("Shards:           %d lack a vote, %d lack a copy of their rows, %d moves to go"
-                    .formatted(status.shardsMissingVotes(), status.shardsMissingRows(), status.pendingMoveCount()));
+        if (status.shardsMissingVotes() + status.shardsMissingRows() > 0) {
+            lines.add("Shards:           %d lack a vote, %d lack a copy of their rows"
+                    .formatted(status.shardsMissingVotes(), status.shardsMissingRows()));
+        }
+        if (status.pendingMoveCount() + status.copyingShardCount() + status.backfillGroupCount() > 0) {
+            lines.add("Moves:            %d shards to go; copying %d shards, with the rows of %d groups left"
+                    .formatted(status.pendingMoveCount(), status.copyingShardCount(), status.backfillGroupCount()));
         }
         lines.add("Lagging groups:   " + status.laggingGroupCount() + formatCatchUp(catchUp));
         lines.add("Queued messages:  "

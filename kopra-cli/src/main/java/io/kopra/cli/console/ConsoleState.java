@@ -11,6 +11,7 @@ import java.util.Map;
  * @param viewpointSite the site from which the console asks the nodes
  * @param unreadChangeCount the part of the cluster's {@code laggingGroupCount} that counts changes, not replicas
  * @param peakLaggingGroupCount the highest count since no group last lagged
+ * @param peakPendingMoveCount the highest count since no move was last pending
  * @param history in ascending order of time
  */
 record ConsoleState(
@@ -22,6 +23,7 @@ record ConsoleState(
         List<HotGroup> hottestGroups,
         long unreadChangeCount,
         long peakLaggingGroupCount,
+        long peakPendingMoveCount,
         CatchUp catchUp,
         List<Sample> history) {
 

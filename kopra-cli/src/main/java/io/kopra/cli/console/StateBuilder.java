@@ -34,6 +34,7 @@ final class StateBuilder {
     private Map<ProcessId, NodeStatus> previousStatuses = Map.of();
     private long previousTimeMs;
     private long peakLaggingGroupCount;
+    private long peakPendingMoveCount;
 
     /** Totals start at zero in each process. */
     private record ProcessId(int memberId, int incarnation) {}
@@ -69,6 +70,8 @@ final class StateBuilder {
         previousTimeMs = timeMs;
         long laggingCount = cluster.laggingGroupCount();
         peakLaggingGroupCount = laggingCount == 0 ? 0 : Math.max(peakLaggingGroupCount, laggingCount);
+        long moveCount = cluster.pendingMoveCount();
+        peakPendingMoveCount = moveCount == 0 ? 0 : Math.max(peakPendingMoveCount, moveCount);
         return new ConsoleState(
                 timeMs,
                 viewpointSite,
@@ -78,6 +81,7 @@ final class StateBuilder {
                 listHottestGroups(answers),
                 answers.stream().mapToLong(NodeStatus::getUnreadChangeCount).sum(),
                 peakLaggingGroupCount,
+                peakPendingMoveCount,
                 estimateCatchUp(laggingCount, timeMs),
                 List.copyOf(history));
     }

@@ -4,6 +4,7 @@ import { Chart } from "./chart.js";
 import { formatDuration, formatError, formatTime, getElement, updateChildren } from "./dom.js";
 import { formatGroupLink, refreshGroup, showSelectedGroup } from "./group.js";
 import { renderHealth, renderUnknownHealth } from "./health.js";
+import { renderOperations } from "./operations.js";
 import { renderSiteMap } from "./site-map.js";
 import { fetchState } from "./state.js";
 import { renderSummary } from "./summary.js";
@@ -79,6 +80,7 @@ async function refreshState() {
     updateChildren(getElement("cluster-name"), new Text(`Cluster ${cluster.cluster_id} · shard map version ${cluster.shard_map_version}`));
     renderHealth(state);
     renderSummary(state);
+    renderOperations(state);
     renderSiteMap(state);
     renderCharts(state);
     renderNodes(state);

@@ -98,6 +98,9 @@ export function formatDuration(milliseconds) {
   if (milliseconds < 1_000) {
     return `${formatNumber(milliseconds)} ms`;
   }
+  if (milliseconds >= 7_200_000) {
+    return `${formatNumber(milliseconds / 3_600_000)} h`;
+  }
   return milliseconds < 120_000 ? `${formatNumber(milliseconds / 1_000)} s` : `${formatNumber(milliseconds / 60_000)} min`;
 }
 

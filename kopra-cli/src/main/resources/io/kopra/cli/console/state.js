@@ -7,12 +7,13 @@
  *   lagging_group_count: number, oldest_message_age_ms: number}} Sample
  * @typedef {{name: string, is_witness_only: boolean, node_count: number, live_node_count: number}} Site
  * @typedef {{name: string, site: string, address: string, state: string, is_live: boolean, is_voting: boolean,
- *   shard_count: number, lagging_group_count: number, unread_change_count: number, problems: string[],
+ *   release: string, highest_cluster_version: number, shard_count: number, lagging_group_count: number, unread_change_count: number, problems: string[],
  *   peers: {has_grant: boolean}[]}} NodeSummary
  * @typedef {{cluster_id: string, shard_map_version: number, node_count: number, live_node_count: number,
  *   fault_tolerance: number, unavailable_shard_count: number, lagging_group_count: number,
  *   dead_letter_count: number, is_fully_replicated: boolean, outbox_group_count: number, oldest_message_age_ms: number, sites: Site[],
- *   is_restoring: boolean, nodes: NodeSummary[]}} Cluster
+ *   pending_move_count: number, copying_shard_count: number, backfill_group_count: number, cluster_version: number,
+ *   procedure_version: number, last_backup_age_seconds: number | null, is_restoring: boolean, nodes: NodeSummary[]}} Cluster
  * @typedef {{site: string, peer_site: string, round_trip_ms: number | null, pair_count: number,
  *   silent_count: number, relayed_count: number, lease_count: number}} SiteLink
  * @typedef {{group_id: string, node: string, requests_per_second: number}} HotGroup
@@ -21,7 +22,7 @@
  *   refusing_shard_count: number, unknown_shard_count: number}} Availability
  * @typedef {{time_ms: number, viewpoint_site: string, cluster: Cluster, availability: Availability,
  *   links: SiteLink[], hottest_groups: HotGroup[], unread_change_count: number,
- *   peak_lagging_group_count: number, catch_up: {groups_per_second: number, seconds_left: number | null},
+ *   peak_lagging_group_count: number, peak_pending_move_count: number, catch_up: {groups_per_second: number, seconds_left: number | null},
  *   history: Sample[]}} State
  * @typedef {{site: string, node: string, role: string, commit_position: number | null, last_position: number | null,
  *   stable_position: number | null, waiting_request_count: number, outbox_message_count: number}} Replica

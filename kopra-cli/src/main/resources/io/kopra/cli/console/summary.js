@@ -85,7 +85,7 @@ function createCatchUpFigure(state) {
  * @param {[value: string, unit: string]} value
  * @param {string} note
  */
-function createFigure(title, className, [value, unit], note) {
+export function createFigure(title, className, [value, unit], note) {
   return createElement("div", value === UNKNOWN ? "unknown" : className,
     createElement("h2", "", title),
     createElement("div", "value", value, createElement("small", "", value === UNKNOWN ? "" : unit)),

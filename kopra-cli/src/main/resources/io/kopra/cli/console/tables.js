@@ -35,6 +35,7 @@ export function renderNodes({ cluster: { nodes }, availability }) {
     ["Node", "", (node) => node.name],
     ["Site", "", (node) => node.site],
     ["Address", "", (node) => node.address],
+    ["Release", "", (node) => node.release || "–"],
     ["State", "", createBadge],
     ["Shards", "number", (node) => formatNumber(node.state === "running" ? node.shard_count : null)],
     ["Leases", "number", (node) => node.state === "running" ? `${node.peers.filter((peer) => peer.has_grant).length} of ${node.peers.length}` : "–"],

@@ -40,7 +40,7 @@ class CertificateRevocationTest {
     private static final Key KEY = Key.fromText("key");
 
     @Test
-    void revocationEndsAnOpenWatchAndSurvivesRenewalAndRestart(@TempDir Path directory) throws Exception {
+    void revocationEndsAnOpenWatchAndSurvivesRenewalRestartAndRollback(@TempDir Path directory) throws Exception {
         try (OwnedCluster owner =
                 OwnedCluster.startCluster(directory.resolve("cluster"), TestClusters.createOptions(1))) {
             LocalCluster cluster = owner.getCluster();
@@ -55,6 +55,12 @@ class CertificateRevocationTest {
                             "revoke",
                             Objects.requireNonNull(adminConfig.tls()).certificate())
                     .requireError(1, "INVALID_REQUEST", "--force");
+
+            Path data = cluster.getDataDirectory("a1").resolve("data");
+            Path oldData = directory.resolve("old-data");
+            cluster.killNodes(List.of("a"));
+            MemberFaults.copyDirectory(data, oldData);
+            cluster.restartNodes(List.of("a"));
 
             try (KopraClient client = new KopraClient(config)) {
                 assertThatThrownBy(() -> new JarStore(client, TIMEOUT).uploadJar(new byte[1]))
@@ -90,6 +96,28 @@ class CertificateRevocationTest {
             try (KopraClient client = new KopraClient(config)) {
                 assertThat(readValue(client).value()).isEqualTo(ByteString.copyFromUtf8("first"));
             }
+
+            // The shard map returns to its state before both revocations.
+            cli.runJson("cert", "revoke", files.certificate()).requireSuccess();
+            waitUntilDenied(config);
+            cluster.killNodes(List.of("a"));
+            Files.move(data, directory.resolve("lost-data"));
+            Files.move(oldData, data);
+            cluster.restartNodes(List.of("a"));
+            cli.waitUntil(json -> json.toString().contains("does not vote yet"), "status");
+            cli.runJson("node", "force-start", "a1", "--accept-data-loss").requireSuccess();
+            cli.waitUntil(json -> json.getAsJsonArray("revoked_keys").size() == 1, "cert", "list-revoked");
+            try (KopraClient client = new KopraClient(config)) {
+                assertThatThrownBy(() -> readValue(client)).hasMessageContaining("revoked");
+            }
+        }
+    }
+
+    private static void waitUntilDenied(ClientConfig config) {
+        try (KopraClient client = new KopraClient(config)) {
+            assertThat(client.watchGroup("idle", 0, HistoryIds.NONE, _ -> {}).getCompletion()).failsWithin(TIMEOUT)
+                        .withThrowableThat()
+                        .withMessageContaining("revoked");
         }
     }
 

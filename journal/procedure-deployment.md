@@ -16,6 +16,32 @@ The alternatives were rejected by reasoning; none was built or measured.
 
 Quarantine files are kept for each version, so a fixed jar starts without a quarantine.
 
+### A lost branch of the map
+
+`force-start`, `recover` and `select-map` can continue from a map that lacks a revocation.
+
+| Option | Verdict |
+|---|---|
+| Merge the two maps' lists when branches meet | Rejected. A node that sets its data aside merges nothing, and an unrevocation would need a tombstone that is ordered across branches |
+| **Each node keeps its list in a file outside `data/`** | Chosen. Ancestry replaces the tombstones: only a map that descends from one with the key unrevokes it. Every doubtful case revokes again |
+
+It needs one surviving file. A lost deployment is not repeated: the loss takes rows back too, and the older version must accept those anyway.
+
+### Leftover jars
+
+Listing the groups with a prefix reads every group header, so `kopra/jars/index` lists the hashes. A refusal deletes nothing, because another command may be about to activate the
+same jar. An activation can: it makes every concurrent one fail, and a later upload makes its deletion stale.
+
+## Faulty variants
+
+`DEPLOYMENT` is a fault of the simulator, and `procedure version` its check. Seeds 1 to 300 ran on the commit "Keep revocations across a lost branch of the map, ...", before its rebase.
+
+| Variant | Caught by |
+|---|---|
+| A node runs the old version until it has loaded the new one | `procedure version`: seeds 15, 43, 77, 84, 163, 237, 239, 262 |
+| A version that is not loaded counts as a missing procedure | `false refusal`: seeds 77, 90, 239, 262. `dead letter`: 268, 269, 292 |
+| The version changes in the next tick, not with the map | No seed: a node would have to learn of the map and become the leader within one tick. `DeploymentScenarioTest` |
+
 ## Failures on the way
 
 - **A revoked client's watch never ended.** I expected the node to keep it open. The client was at fault: a denied hello made it suspect the node, and it

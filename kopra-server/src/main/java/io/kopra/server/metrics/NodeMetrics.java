@@ -1,5 +1,6 @@
 package io.kopra.server.metrics;
 
+import io.kopra.core.membership.ShardMaps;
 import com.google.common.primitives.Longs;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.PeerStatus;
@@ -70,6 +71,7 @@ public final class NodeMetrics implements AutoCloseable {
         registerGauge(
                 "last.backup.timestamp.seconds",
                 () -> monitor.getShardMap().getBackup().getLastBackupMillis() / 1e3);
+        registerGauge("pending.moves", () -> ShardMaps.countPendingMoves(monitor.getShardMap()));
         registerGauge("cluster.version", () -> monitor.getStatus().getClusterVersion());
         registerGauge("highest.cluster.version", () -> monitor.getStatus().getHighestClusterVersion());
         Gauge.builder("kopra.release", () -> 1).tag("release", Release.NAME).register(registry);

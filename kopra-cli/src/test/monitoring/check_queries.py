@@ -5,6 +5,7 @@ Needs `prometheus` on PATH.
 """
 
 import json
+import re
 import socket
 import subprocess
 import tempfile
@@ -16,7 +17,6 @@ from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parents[4]
-NODE_NAMES = ["a1", "b1", "c1"]
 VARIABLES = {"$__rate_interval": "1m", "$job": "kopra", "$instance": ".*"}
 TIMEOUT_SECONDS = 60
 
@@ -64,12 +64,8 @@ def main() -> None:
         cluster = directory / "cluster"
         cleanup.callback(run_kopra, "cluster", "stop", "--directory", cluster)
         run_kopra("cluster", "start", "--directory", cluster, "--sites", 3, "--node-memory", 512)
-        run_kopra("cluster", "stop", "--directory", cluster)
-        targets = [find_free_address() for _ in NODE_NAMES]
-        for node_name, target in zip(NODE_NAMES, targets):
-            with (cluster / f"config/{node_name}.yaml").open("a") as config:
-                config.write(f"metrics_address: {target}\n")
-        run_kopra("cluster", "start", "--directory", cluster)
+        node_configs = "".join(file.read_text() for file in (cluster / "config").glob("*.yaml"))
+        targets = re.findall(r"^metrics_address: (\S+)", node_configs, re.MULTILINE)
 
         prometheus_config = {
             "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},

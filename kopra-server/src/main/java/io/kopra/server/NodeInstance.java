@@ -1,13 +1,12 @@
 package io.kopra.server;
 
-import io.kopra.server.security.RevocationList;
-import io.kopra.api.proto.RevokedKey;
-import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.PeerStatus;
+import io.kopra.api.proto.RevokedKey;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.DataLossHandler;
 import io.kopra.core.environment.Environment;
@@ -38,6 +37,7 @@ import io.kopra.server.rpc.SelfClients;
 import io.kopra.server.rpc.StatusCollector;
 import io.kopra.server.scheduling.BackgroundScheduler;
 import io.kopra.server.security.NodeTls;
+import io.kopra.server.security.RevocationList;
 import io.kopra.storage.DataDamageException;
 import io.kopra.storage.DiskStorage;
 import io.kopra.storage.StorageEnvironment;
@@ -139,7 +139,8 @@ final class NodeInstance {
             node = recoverNode(config);
             publishRouting();
             checkAddress(config);
-            revocations = new RevocationList(resources.getDataDirectory().getOpenPath(), monitor::getShardMap, this::repeatRevocation);
+            revocations = new RevocationList(
+                    resources.getDataDirectory().getOpenPath(), monitor::getShardMap, this::repeatRevocation);
             Optional<String> clockProblem = localClockTrust.findProblem();
             if (clockProblem.isPresent()) {
                 throw new IOException(clockProblem.get());
@@ -265,7 +266,8 @@ final class NodeInstance {
     private void repeatRevocation(RevokedKey key) {
         reactor.submitEvent(Priority.CONTROL, () -> {
             try {
-                node.changeMembership(MembershipChange.newBuilder().setRevokeKey(key).build(), _ -> {});
+                node.changeMembership(
+                        MembershipChange.newBuilder().setRevokeKey(key).build(), _ -> {});
             } catch (KopraException _) {
                 // The node does not run yet. RevocationList calls this again.
             }
@@ -348,7 +350,11 @@ final class NodeInstance {
     }
 
     private List<String> listProblems() {
-        return Stream.of(localClockTrust.findProblem(), syncWatermark.findProblem(), procedures.findProblem(), revocations.findProblem())
+        return Stream.of(
+                        localClockTrust.findProblem(),
+                        syncWatermark.findProblem(),
+                        procedures.findProblem(),
+                        revocations.findProblem())
                 .flatMap(Optional::stream)
                 .toList();
     }

@@ -1,6 +1,5 @@
 package io.kopra.cli.admin;
 
-import io.kopra.core.model.ClusterVersions;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
@@ -8,6 +7,7 @@ import io.kopra.api.proto.Site;
 import io.kopra.client.AdminClient;
 import io.kopra.client.AdminClient.NodeResult;
 import io.kopra.core.membership.ShardMaps;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.MemberNames;
 import io.kopra.core.model.ShardRecords;
 import java.time.Duration;

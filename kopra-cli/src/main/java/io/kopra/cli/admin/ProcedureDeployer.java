@@ -1,13 +1,6 @@
 package io.kopra.cli.admin;
 
-import io.kopra.api.proto.ShardMap;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
-import com.google.protobuf.ByteString;
-import io.kopra.api.Key;
-import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
-import io.kopra.api.Mutations;
 import io.kopra.api.ProcedureVersions;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.ErrorCode;
@@ -18,13 +11,11 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.ProcedureState;
 import io.kopra.api.proto.ProcedureVersion;
-import io.kopra.api.proto.Writes;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.cli.admin.MembershipAdmin.View;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.client.AdminClient;
 import io.kopra.client.KopraClient;
-import io.kopra.client.ReadMode;
-import io.kopra.client.ValueResult;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.server.procedure.JarStore;
 import java.io.IOException;
@@ -92,7 +83,8 @@ public final class ProcedureDeployer {
         if (!allowsRemoval) {
             requireNoRemoval(names);
         }
-        ShardMap shardMap = membership.submitChange(view, MembershipChange.newBuilder().setSetProcedures(next));
+        ShardMap shardMap =
+                membership.submitChange(view, MembershipChange.newBuilder().setSetProcedures(next));
         if (!next.equals(getState()) && !shardMap.getBackup().getIsRestoring()) {
             deleteOtherJars.run();
         }

@@ -55,7 +55,8 @@ public final class StatusCommand implements KopraCommand {
 
     private static String formatStatus(ClusterStatus status, @Nullable CatchUp catchUp) {
         List<String> lines = new ArrayList<>();
-        lines.add("Cluster %s, cluster version %d, shard map version %d".formatted(status.clusterId(), status.clusterVersion(), status.shardMapVersion()));
+        lines.add("Cluster %s, cluster version %d, shard map version %d"
+                .formatted(status.clusterId(), status.clusterVersion(), status.shardMapVersion()));
         lines.add("Live nodes:       %d of %d, %s"
                 .formatted(
                         status.liveNodeCount(),

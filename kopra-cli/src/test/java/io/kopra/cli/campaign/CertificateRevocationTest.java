@@ -115,9 +115,10 @@ class CertificateRevocationTest {
 
     private static void waitUntilDenied(ClientConfig config) {
         try (KopraClient client = new KopraClient(config)) {
-            assertThat(client.watchGroup("idle", 0, HistoryIds.NONE, _ -> {}).getCompletion()).failsWithin(TIMEOUT)
-                        .withThrowableThat()
-                        .withMessageContaining("revoked");
+            assertThat(client.watchGroup("idle", 0, HistoryIds.NONE, _ -> {}).getCompletion())
+                    .failsWithin(TIMEOUT)
+                    .withThrowableThat()
+                    .withMessageContaining("revoked");
         }
     }
 

@@ -1,9 +1,8 @@
 package io.kopra.cli.campaign;
 
-import io.kopra.server.procedure.JarStore;
-import com.google.common.hash.Hashing;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Counters;
@@ -15,6 +14,7 @@ import io.kopra.cli.cluster.TestClusters;
 import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
+import io.kopra.server.procedure.JarStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -108,8 +108,11 @@ class ProcedureDeploymentTest {
     }
 
     private static boolean isStored(KopraClient client, Path jar) throws IOException {
-        String groupId = JarStore.getGroupId(Hashing.sha256().hashBytes(Files.readAllBytes(jar)).toString());
-        return client.getValue(groupId, Key.fromElements(0L), ReadMode.CURRENT, TIMEOUT).value() != null;
+        String groupId = JarStore.getGroupId(
+                Hashing.sha256().hashBytes(Files.readAllBytes(jar)).toString());
+        return client.getValue(groupId, Key.fromElements(0L), ReadMode.CURRENT, TIMEOUT)
+                        .value()
+                != null;
     }
 
     /** A file in place of its directory keeps the group's home from fetching version 2. */

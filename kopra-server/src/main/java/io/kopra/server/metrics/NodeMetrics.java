@@ -1,10 +1,10 @@
 package io.kopra.server.metrics;
 
-import io.kopra.core.membership.ShardMaps;
 import com.google.common.primitives.Longs;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.StageDelays;
+import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.runtime.StageHistogram;
 import io.kopra.server.security.NodeTls;
 import io.kopra.storage.StorageStatistics;

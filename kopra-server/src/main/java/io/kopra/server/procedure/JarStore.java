@@ -1,17 +1,15 @@
 package io.kopra.server.procedure;
 
-import java.util.Set;
-import java.util.Map;
-import io.kopra.api.proto.Scan;
-import io.kopra.api.proto.Response;
-import io.kopra.api.KeyRanges;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
+import io.kopra.api.KeyRanges;
 import io.kopra.api.Mutations;
 import io.kopra.api.Shards;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.Writes;
 import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
@@ -24,6 +22,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
@@ -44,7 +44,13 @@ public record JarStore(KopraClient client, Duration requestTimeout) {
     /** Stores {@code jar}, and returns its hash. It writes every chunk again if the jar is already stored. */
     public String uploadJar(byte[] jar) {
         String jarHash = Hashing.sha256().hashBytes(jar).toString();
-        client.commitWrites(INDEX_GROUP_ID, Writes.newBuilder().addMutations(Mutations.createPut(ByteString.copyFromUtf8(jarHash), ByteString.EMPTY)).build(), requestTimeout).requireCommitted();
+        client.commitWrites(
+                        INDEX_GROUP_ID,
+                        Writes.newBuilder()
+                                .addMutations(Mutations.createPut(ByteString.copyFromUtf8(jarHash), ByteString.EMPTY))
+                                .build(),
+                        requestTimeout)
+                .requireCommitted();
         Deque<CompletableFuture<CommitOutcome>> commits = new ArrayDeque<>();
         for (int offset = 0; offset < jar.length; offset += CHUNK_BYTES) {
             if (commits.size() == MAX_IN_FLIGHT_CHUNKS) {
@@ -66,7 +72,8 @@ public record JarStore(KopraClient client, Duration requestTimeout) {
      * position, so it has no effect if a command uploads that jar meanwhile. A failed one is left to the next call.
      */
     public Runnable prepareDeletion(Set<String> keptHashes) {
-        Scan scan = Scan.newBuilder().setLimit(keptHashes.size() + MAX_DELETED_JARS).build();
+        Scan scan =
+                Scan.newBuilder().setLimit(keptHashes.size() + MAX_DELETED_JARS).build();
         Response index = client.scanPage(INDEX_GROUP_ID, scan, ReadMode.CURRENT, requestTimeout);
         Map<String, ValueResult> readsByHash = Maps.toMap(
                 index.getResults(0).getRowsList().stream()
@@ -74,16 +81,21 @@ public record JarStore(KopraClient client, Duration requestTimeout) {
                         .filter(jarHash -> !keptHashes.contains(jarHash))
                         .toList(),
                 jarHash -> client.getValue(getGroupId(jarHash), createChunkKey(-1), ReadMode.CURRENT, requestTimeout));
-        Writes deletion = Writes.newBuilder().addMutations(Mutations.createDeleteRange(KeyRanges.ALL_KEYS)).build();
+        Writes deletion = Writes.newBuilder()
+                .addMutations(Mutations.createDeleteRange(KeyRanges.ALL_KEYS))
+                .build();
         return () -> {
             Writes.Builder indexWrites = Writes.newBuilder();
             readsByHash.forEach((jarHash, read) -> {
-                if (client.commitWrites(getGroupId(jarHash), read.position(), read.historyId(), deletion, requestTimeout) instanceof CommitOutcome.Committed) {
+                if (client.commitWrites(
+                                getGroupId(jarHash), read.position(), read.historyId(), deletion, requestTimeout)
+                        instanceof CommitOutcome.Committed) {
                     indexWrites.addMutations(Mutations.createDelete(ByteString.copyFromUtf8(jarHash)));
                 }
             });
             if (indexWrites.getMutationsCount() > 0) {
-                var _ = client.commitWrites(INDEX_GROUP_ID, index.getPosition(), index.getHistoryId(), indexWrites.build(), requestTimeout);
+                var _ = client.commitWrites(
+                        INDEX_GROUP_ID, index.getPosition(), index.getHistoryId(), indexWrites.build(), requestTimeout);
             }
         };
     }

@@ -1,14 +1,10 @@
 package io.kopra.server.rpc;
 
-import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
-import io.kopra.api.proto.RevokedKey;
-import io.kopra.api.proto.ShardMap;
 import io.kopra.server.security.Credential;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

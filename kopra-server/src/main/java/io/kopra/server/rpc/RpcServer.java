@@ -1,6 +1,5 @@
 package io.kopra.server.rpc;
 
-import java.util.Set;
 import static io.kopra.server.rpc.GrpcConnections.requireRole;
 
 import com.google.common.base.Throwables;
@@ -35,6 +34,7 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -52,7 +52,8 @@ public final class RpcServer {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(5);
 
     /** The services of one node. */
-    public record Services(KopraService kopra, BindableService admin, PeerNetwork peers, Supplier<Set<String>> revokedKeyHashes) {
+    public record Services(
+            KopraService kopra, BindableService admin, PeerNetwork peers, Supplier<Set<String>> revokedKeyHashes) {
         /** Returns a refusal if a client has called another member. Any other address may be an alias or a load balancer. */
         @Nullable
         String findMisdirection(@Nullable String calledAddress) {

@@ -30,7 +30,9 @@ final class DeploymentFaults {
                                 .setSetProcedures(ProcedureVersions.addVersion(state, version))
                                 .build(),
                         error -> fault.reportNotice(
-                                error == null ? "has deployed revision " + (state.getRevision() + 1) : error.getMessage()));
+                                error == null
+                                        ? "has deployed revision " + (state.getRevision() + 1)
+                                        : error.getMessage()));
         fault.scheduleAfter(fault.drawDurationNanos(0.3, 5), () -> deployRepeatedly(fault));
     }
 }

@@ -2,7 +2,7 @@ package io.kopra.mail;
 
 import io.kopra.api.Key;
 
-/** The rows of a user's group. The first element of each key is its table, as an integer because that is short. */
+/** The rows of a user's group. The first element of each key is its table, as an integer because that is short. A timer has the key of its row. */
 final class AccountKeys {
     /** {@code ()} to Account. */
     static final int ACCOUNT = 0;
@@ -18,6 +18,8 @@ final class AccountKeys {
     static final int EVENTS = 5;
     /** {@code (UID)} to the body, which is written once: flags and moves change only the indexes. */
     static final int BODIES = 6;
+    /** {@code (schedule id)} to ScheduledMail. */
+    static final int SCHEDULED_MAILS = 7;
 
     static final Key ACCOUNT_KEY = Key.fromElements(ACCOUNT);
     static final Key EVENTS_PREFIX = Key.fromElements(EVENTS);
@@ -46,6 +48,10 @@ final class AccountKeys {
 
     static Key createEventKey(long eventId) {
         return Key.fromElements(EVENTS, eventId);
+    }
+
+    static Key createScheduledMailKey(long scheduleId) {
+        return Key.fromElements(SCHEDULED_MAILS, scheduleId);
     }
 
     static Key createBodyKey(long uid) {

@@ -104,6 +104,8 @@ public final class AccountRecount {
                 case CONTACT_DELETED -> expectedRows.remove(AccountKeys.createContactKey(itemId));
                 case EVENT_SAVED -> expectedRows.put(AccountKeys.createEventKey(itemId), 0);
                 case EVENT_DELETED -> expectedRows.remove(AccountKeys.createEventKey(itemId));
+                case MAIL_SCHEDULED -> expectedRows.put(AccountKeys.createScheduledMailKey(itemId), 0);
+                case MAIL_UNSCHEDULED -> expectedRows.remove(AccountKeys.createScheduledMailKey(itemId));
                 case RESET -> lastUid = change.getSequence();
                 case NONE, UNRECOGNIZED -> problems.add("change " + change.getSequence() + " has no known kind");
             }

@@ -1,5 +1,10 @@
 package io.kopra.mail;
 
+import io.kopra.mail.proto.ScheduledMail;
+import io.kopra.mail.proto.DueItem;
+import io.kopra.api.Transaction;
+import io.kopra.api.Key;
+import java.time.Instant;
 import com.google.protobuf.Empty;
 import io.kopra.mail.proto.Booking;
 import io.kopra.mail.proto.BookingResponse;
@@ -25,6 +30,9 @@ public final class Actions {
     public static final SetFlags SET_FLAGS = new SetFlags();
     public static final MoveMessage MOVE_MESSAGE = new MoveMessage();
     public static final DeleteMessage DELETE_MESSAGE = new DeleteMessage();
+    public static final ScheduleMail SCHEDULE_MAIL = new ScheduleMail();
+    public static final CancelScheduledMail CANCEL_SCHEDULED_MAIL = new CancelScheduledMail();
+    public static final DiscardScheduledMail DISCARD_SCHEDULED_MAIL = new DiscardScheduledMail();
     public static final SaveContact SAVE_CONTACT = new SaveContact();
     public static final DeleteContact DELETE_CONTACT = new DeleteContact();
     public static final SaveEvent SAVE_EVENT = new SaveEvent();
@@ -34,7 +42,19 @@ public final class Actions {
 
     static final LogPendingReset LOG_PENDING_RESET = new LogPendingReset();
 
+    // The handlers of timers.
+    static final SendScheduledMail SEND_SCHEDULED_MAIL = new SendScheduledMail();
+    static final ExpireMessage EXPIRE_MESSAGE = new ExpireMessage();
+    static final DeliverReminder DELIVER_REMINDER = new DeliverReminder();
+
     private Actions() {}
+
+    /** Sets the timer of the row with {@code key}, which calls {@code handler} at Unix time {@code dueMillis}. */
+    static void scheduleItem(
+            Transaction transaction, Key key, Action<DueItem, Change> handler, long itemId, long dueMillis) {
+        DueItem item = DueItem.newBuilder().setItemId(itemId).setDueMillis(dueMillis).build();
+        transaction.scheduleCall(key, Instant.ofEpochMilli(dueMillis), handler.getName(), item.toByteString());
+    }
 
     public static final class DeliverMessage extends Action<Mail, Change> {
         public DeliverMessage() {
@@ -69,6 +89,42 @@ public final class Actions {
     public static final class DeleteMessage extends Action<DeleteRequest, Change> {
         public DeleteMessage() {
             super("mail.delete", DeleteRequest.parser(), Change.parser(), Mailbox::deleteMessage);
+        }
+    }
+
+    public static final class ScheduleMail extends Action<ScheduledMail, Change> {
+        public ScheduleMail() {
+            super("mail.schedule", ScheduledMail.parser(), Change.parser(), ScheduledMails::scheduleMail);
+        }
+    }
+
+    public static final class CancelScheduledMail extends Action<DeleteRequest, Change> {
+        public CancelScheduledMail() {
+            super("mail.cancel-scheduled", DeleteRequest.parser(), Change.parser(), ScheduledMails::cancelMail);
+        }
+    }
+
+    public static final class DiscardScheduledMail extends Action<DeleteRequest, Change> {
+        public DiscardScheduledMail() {
+            super("mail.discard-scheduled", DeleteRequest.parser(), Change.parser(), ScheduledMails::discardMail);
+        }
+    }
+
+    public static final class SendScheduledMail extends Action<DueItem, Change> {
+        public SendScheduledMail() {
+            super("mail.send-scheduled", DueItem.parser(), Change.parser(), ScheduledMails::sendScheduledMail);
+        }
+    }
+
+    public static final class ExpireMessage extends Action<DueItem, Change> {
+        public ExpireMessage() {
+            super("mail.expire", DueItem.parser(), Change.parser(), Mailbox::expireMessage);
+        }
+    }
+
+    public static final class DeliverReminder extends Action<DueItem, Change> {
+        public DeliverReminder() {
+            super("event.remind", DueItem.parser(), Change.parser(), Organizer::deliverReminder);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.kopra.mail;
 
+import io.kopra.mail.proto.ScheduledMail;
 import static io.kopra.mail.AccountKeys.ACCOUNT_KEY;
 import static io.kopra.mail.Values.parseValue;
 
@@ -140,6 +141,22 @@ public final class MailClient {
     /** Lists up to {@code limit} events from {@code firstEventId}, in the order of their unsigned ids. */
     public CompletableFuture<ReadResult<List<Event>>> listEvents(String userId, long firstEventId, int limit) {
         return scanValues(userId, createIdScans(AccountKeys.EVENTS, firstEventId), limit, Event.parser());
+    }
+
+    /** Lists up to {@code limit} mails that wait to be sent, from {@code firstScheduleId}, in the order of their unsigned ids. */
+    public CompletableFuture<ReadResult<List<ScheduledMail>>> listScheduledMails(String userId, long firstScheduleId, int limit) {
+        return scanValues(userId, createIdScans(AccountKeys.SCHEDULED_MAILS, firstScheduleId), limit, ScheduledMail.parser());
+    }
+
+    /**
+     * Resumes the reminders and expiries that the restore of an account has suspended, and returns their count. Scheduled mails
+     * stay suspended, because their receivers may have them: the user schedules each again, or discards it.
+     */
+    public CompletableFuture<Long> resumeRemindersAndExpiries(String userId) {
+        return client.resumeTimers(userId, AccountKeys.EVENTS_PREFIX.getPrefixRange(), timeout)
+                .thenCombine(
+                        client.resumeTimers(userId, Key.fromElements(AccountKeys.UID_INDEX).getPrefixRange(), timeout),
+                        Long::sum);
     }
 
     public CompletableFuture<ReadResult<ResponseCounts>> readResponseCounts(String calendarId) {

@@ -1,5 +1,6 @@
 package io.kopra.mail;
 
+import io.kopra.mail.proto.DueItem;
 import static io.kopra.mail.AccountKeys.createBodyKey;
 import static io.kopra.mail.AccountKeys.createLocationKey;
 import static io.kopra.mail.AccountKeys.createSummaryKey;
@@ -30,6 +31,9 @@ public final class Mailbox {
 
     public static final int SENT = 1;
     public static final int ARCHIVE = 2;
+
+    /** A move to it normally has {@code expiry_millis}. The folder alone deletes nothing. */
+    public static final int TRASH = Integer.MAX_VALUE;
 
     public static final int FLAG_SEEN = 1;
     public static final int FLAG_ANSWERED = 2;
@@ -91,10 +95,15 @@ public final class Mailbox {
             return NO_CHANGE;
         }
         AccountUpdate account = new AccountUpdate(transaction);
-        IndexEntry moved = new IndexEntry(request.getFolderId(), entry.summary());
+        IndexEntry moved = new IndexEntry(request.getFolderId(), request.getExpiryMillis(), entry.summary());
         entry.removeFromFolder(transaction, account);
         moved.addToFolder(transaction, account);
         moved.writeLocation(transaction);
+        entry.cancelExpiry(transaction);
+        if (moved.expiryMillis() != 0) {
+            long uid = request.getUid();
+            Actions.scheduleItem(transaction, createLocationKey(uid), Actions.EXPIRE_MESSAGE, uid, moved.expiryMillis());
+        }
         return account.finishWithChange(moved.describeChange(Kind.MESSAGE_MOVED));
     }
 
@@ -102,12 +111,20 @@ public final class Mailbox {
         if (request.hasSyncToken()) {
             ChangeLog.requireValidToken(transaction, request.getSyncToken());
         }
-        long uid = request.getItemId();
-        IndexEntry entry = findMessage(transaction, uid);
-        if (entry == null) {
-            return NO_CHANGE;
-        }
+        IndexEntry entry = findMessage(transaction, request.getItemId());
+        return entry == null ? NO_CHANGE : removeMessage(transaction, entry);
+    }
+
+    /** The handler of an expiry's timer. */
+    static Change expireMessage(Transaction transaction, DueItem item) {
+        IndexEntry entry = findMessage(transaction, item.getItemId());
+        return entry == null || entry.expiryMillis() != item.getDueMillis() ? NO_CHANGE : removeMessage(transaction, entry);
+    }
+
+    private static Change removeMessage(Transaction transaction, IndexEntry entry) {
+        long uid = entry.summary().getUid();
         AccountUpdate account = new AccountUpdate(transaction);
+        entry.cancelExpiry(transaction);
         entry.removeFromFolder(transaction, account);
         transaction.deleteRow(createLocationKey(uid));
         transaction.deleteRow(createBodyKey(uid));
@@ -119,6 +136,7 @@ public final class Mailbox {
         long uid = account.allocateUid();
         IndexEntry entry = new IndexEntry(
                 folderId,
+                0,
                 SummaryRow.newBuilder()
                         .setUid(uid)
                         .setFlags(flags)
@@ -131,19 +149,20 @@ public final class Mailbox {
     }
 
     private static @Nullable IndexEntry findMessage(ReadTransaction transaction, long uid) {
-        ByteString location = transaction.getValue(createLocationKey(uid));
-        if (location == null) {
+        ByteString locationValue = transaction.getValue(createLocationKey(uid));
+        if (locationValue == null) {
             return null;
         }
-        int folderId = parseValue(MessageLocation.parser(), location).getFolderId();
+        MessageLocation location = parseValue(MessageLocation.parser(), locationValue);
+        int folderId = location.getFolderId();
         ByteString summary = transaction.getValue(createSummaryKey(folderId, uid));
-        return new IndexEntry(folderId, parseValue(SummaryRow.parser(), summary));
+        return new IndexEntry(folderId, location.getExpiryMillis(), parseValue(SummaryRow.parser(), summary));
     }
 
     /** A message in a folder. A transaction commits only its last write of each row. */
-    private record IndexEntry(int folderId, SummaryRow summary) {
+    private record IndexEntry(int folderId, long expiryMillis, SummaryRow summary) {
         IndexEntry withFlags(int flags) {
-            return new IndexEntry(folderId, summary.toBuilder().setFlags(flags).build());
+            return new IndexEntry(folderId, expiryMillis, summary.toBuilder().setFlags(flags).build());
         }
 
         void addToFolder(Transaction transaction, AccountUpdate account) {
@@ -158,8 +177,14 @@ public final class Mailbox {
 
         void writeLocation(Transaction transaction) {
             MessageLocation location =
-                    MessageLocation.newBuilder().setFolderId(folderId).build();
+                    MessageLocation.newBuilder().setFolderId(folderId).setExpiryMillis(expiryMillis).build();
             transaction.putValue(createLocationKey(summary.getUid()), location.toByteString());
+        }
+
+        void cancelExpiry(Transaction transaction) {
+            if (expiryMillis != 0) {
+                transaction.cancelCall(createLocationKey(summary.getUid()));
+            }
         }
 
         Change.Builder describeChange(Kind kind) {

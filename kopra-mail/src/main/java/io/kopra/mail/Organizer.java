@@ -1,5 +1,9 @@
 package io.kopra.mail;
 
+import io.kopra.mail.proto.Mail;
+import io.kopra.mail.proto.DueItem;
+import com.google.protobuf.ByteString;
+import java.time.Instant;
 import static io.kopra.mail.AccountKeys.createContactKey;
 import static io.kopra.mail.AccountKeys.createEventKey;
 
@@ -27,13 +31,40 @@ public final class Organizer {
         return deleteItem(transaction, createContactKey(request.getItemId()), Kind.CONTACT_DELETED, request);
     }
 
+    /** An event without a reminder is saved with no read, so an earlier reminder's timer stays, and its call does nothing. */
     public static Change saveEvent(Transaction transaction, Event event) {
-        transaction.putValue(createEventKey(event.getEventId()), event.toByteString());
+        Key key = createEventKey(event.getEventId());
+        long reminderMillis = event.getReminderMillis();
+        if (reminderMillis != 0 && reminderMillis != readEvent(transaction, event.getEventId()).getReminderMillis()) {
+            Actions.scheduleItem(transaction, key, Actions.DELIVER_REMINDER, event.getEventId(), reminderMillis);
+        }
+        transaction.putValue(key, event.toByteString());
         return logChange(transaction, Kind.EVENT_SAVED, event.getEventId());
     }
 
     public static Change deleteEvent(Transaction transaction, DeleteRequest request) {
+        transaction.cancelCall(createEventKey(request.getItemId()));
         return deleteItem(transaction, createEventKey(request.getItemId()), Kind.EVENT_DELETED, request);
+    }
+
+    /** The handler of a reminder's timer. */
+    static Change deliverReminder(Transaction transaction, DueItem item) {
+        Event event = readEvent(transaction, item.getItemId());
+        if (event.getReminderMillis() != item.getDueMillis()) {
+            return Mailbox.NO_CHANGE;
+        }
+        Mail.Builder mail = Mail.newBuilder()
+                .setBody(ByteString.copyFromUtf8("Starts at " + Instant.ofEpochMilli(event.getStartMillis())));
+        mail.getEnvelopeBuilder()
+                .setSender(transaction.getGroupId())
+                .setSubject("Reminder: " + event.getTitle())
+                .setTimeMillis(item.getDueMillis());
+        return Mailbox.deliverMessage(transaction, mail.build());
+    }
+
+    /** Returns the default event if there is none with that id. */
+    private static Event readEvent(Transaction transaction, long eventId) {
+        return Values.parseValue(Event.parser(), transaction.getValue(createEventKey(eventId)));
     }
 
     /** Saves an event, and queues one message that saves it in every guest's calendar. */

@@ -1,5 +1,10 @@
 package io.kopra.mail;
 
+import io.kopra.api.proto.TimerChange;
+import io.kopra.api.proto.Timer;
+import io.kopra.api.TimerChanges;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.kopra.api.BufferedTransaction;
 import io.kopra.api.KeyRanges;
@@ -15,6 +20,7 @@ import java.util.function.BiFunction;
 /** A group in memory, for testing transaction functions without a cluster. */
 final class MemoryGroup {
     private final WriteBuffer rows = new WriteBuffer();
+    final Map<ByteString, Timer> timers = new HashMap<>();
     long resetToken;
     Writes lastWrites = Writes.getDefaultInstance();
 
@@ -23,6 +29,9 @@ final class MemoryGroup {
         R result = function.apply(transaction, argument);
         lastWrites = transaction.getWrites();
         lastWrites.getMutationsList().forEach(rows::applyMutation);
+        for (TimerChange change : lastWrites.getTimerChangesList()) {
+            timers.compute(TimerChanges.getKey(change), (key, timer) -> change.hasSchedule() ? change.getSchedule() : null);
+        }
         return result;
     }
 
@@ -38,7 +47,7 @@ final class MemoryGroup {
                     public QueryResult scanRows(Scan scan) {
                         return QueryResult.getDefaultInstance();
                     }
-                }));
+                }), timers::get);
     }
 
     static AccountRecount recountAccount(Transaction transaction) {

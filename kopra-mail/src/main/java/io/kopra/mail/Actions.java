@@ -1,23 +1,23 @@
 package io.kopra.mail;
 
-import io.kopra.mail.proto.ScheduledMail;
-import io.kopra.mail.proto.DueItem;
-import io.kopra.api.Transaction;
-import io.kopra.api.Key;
-import java.time.Instant;
 import com.google.protobuf.Empty;
+import io.kopra.api.Key;
+import io.kopra.api.Transaction;
 import io.kopra.mail.proto.Booking;
 import io.kopra.mail.proto.BookingResponse;
 import io.kopra.mail.proto.Change;
 import io.kopra.mail.proto.Contact;
 import io.kopra.mail.proto.DeleteRequest;
+import io.kopra.mail.proto.DueItem;
 import io.kopra.mail.proto.Event;
 import io.kopra.mail.proto.Invitation;
 import io.kopra.mail.proto.Mail;
 import io.kopra.mail.proto.MailBatch;
 import io.kopra.mail.proto.MoveRequest;
+import io.kopra.mail.proto.ScheduledMail;
 import io.kopra.mail.proto.SendRequest;
 import io.kopra.mail.proto.SetFlagsRequest;
+import java.time.Instant;
 
 /**
  * The write actions as procedures. A procedure runs at the group's leader, so it takes one round trip from any site and
@@ -52,7 +52,8 @@ public final class Actions {
     /** Sets the timer of the row with {@code key}, which calls {@code handler} at Unix time {@code dueMillis}. */
     static void scheduleItem(
             Transaction transaction, Key key, Action<DueItem, Change> handler, long itemId, long dueMillis) {
-        DueItem item = DueItem.newBuilder().setItemId(itemId).setDueMillis(dueMillis).build();
+        DueItem item =
+                DueItem.newBuilder().setItemId(itemId).setDueMillis(dueMillis).build();
         transaction.scheduleCall(key, Instant.ofEpochMilli(dueMillis), handler.getName(), item.toByteString());
     }
 

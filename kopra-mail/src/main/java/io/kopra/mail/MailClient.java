@@ -1,6 +1,5 @@
 package io.kopra.mail;
 
-import io.kopra.mail.proto.ScheduledMail;
 import static io.kopra.mail.AccountKeys.ACCOUNT_KEY;
 import static io.kopra.mail.Values.parseValue;
 
@@ -27,6 +26,7 @@ import io.kopra.mail.proto.ChangePage;
 import io.kopra.mail.proto.Contact;
 import io.kopra.mail.proto.Event;
 import io.kopra.mail.proto.MessageSummary;
+import io.kopra.mail.proto.ScheduledMail;
 import io.kopra.mail.proto.SyncToken;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -144,8 +144,10 @@ public final class MailClient {
     }
 
     /** Lists up to {@code limit} mails that wait to be sent, from {@code firstScheduleId}, in the order of their unsigned ids. */
-    public CompletableFuture<ReadResult<List<ScheduledMail>>> listScheduledMails(String userId, long firstScheduleId, int limit) {
-        return scanValues(userId, createIdScans(AccountKeys.SCHEDULED_MAILS, firstScheduleId), limit, ScheduledMail.parser());
+    public CompletableFuture<ReadResult<List<ScheduledMail>>> listScheduledMails(
+            String userId, long firstScheduleId, int limit) {
+        return scanValues(
+                userId, createIdScans(AccountKeys.SCHEDULED_MAILS, firstScheduleId), limit, ScheduledMail.parser());
     }
 
     /**
@@ -155,7 +157,8 @@ public final class MailClient {
     public CompletableFuture<Long> resumeRemindersAndExpiries(String userId) {
         return client.resumeTimers(userId, AccountKeys.EVENTS_PREFIX.getPrefixRange(), timeout)
                 .thenCombine(
-                        client.resumeTimers(userId, Key.fromElements(AccountKeys.UID_INDEX).getPrefixRange(), timeout),
+                        client.resumeTimers(
+                                userId, Key.fromElements(AccountKeys.UID_INDEX).getPrefixRange(), timeout),
                         Long::sum);
     }
 

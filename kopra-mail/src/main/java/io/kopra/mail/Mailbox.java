@@ -1,6 +1,5 @@
 package io.kopra.mail;
 
-import io.kopra.mail.proto.DueItem;
 import static io.kopra.mail.AccountKeys.createBodyKey;
 import static io.kopra.mail.AccountKeys.createLocationKey;
 import static io.kopra.mail.AccountKeys.createSummaryKey;
@@ -12,6 +11,7 @@ import io.kopra.api.Transaction;
 import io.kopra.mail.proto.Change;
 import io.kopra.mail.proto.Change.Kind;
 import io.kopra.mail.proto.DeleteRequest;
+import io.kopra.mail.proto.DueItem;
 import io.kopra.mail.proto.Mail;
 import io.kopra.mail.proto.MailBatch;
 import io.kopra.mail.proto.MessageLocation;
@@ -102,7 +102,8 @@ public final class Mailbox {
         entry.cancelExpiry(transaction);
         if (moved.expiryMillis() != 0) {
             long uid = request.getUid();
-            Actions.scheduleItem(transaction, createLocationKey(uid), Actions.EXPIRE_MESSAGE, uid, moved.expiryMillis());
+            Actions.scheduleItem(
+                    transaction, createLocationKey(uid), Actions.EXPIRE_MESSAGE, uid, moved.expiryMillis());
         }
         return account.finishWithChange(moved.describeChange(Kind.MESSAGE_MOVED));
     }
@@ -118,7 +119,9 @@ public final class Mailbox {
     /** The handler of an expiry's timer. */
     static Change expireMessage(Transaction transaction, DueItem item) {
         IndexEntry entry = findMessage(transaction, item.getItemId());
-        return entry == null || entry.expiryMillis() != item.getDueMillis() ? NO_CHANGE : removeMessage(transaction, entry);
+        return entry == null || entry.expiryMillis() != item.getDueMillis()
+                ? NO_CHANGE
+                : removeMessage(transaction, entry);
     }
 
     private static Change removeMessage(Transaction transaction, IndexEntry entry) {
@@ -162,7 +165,8 @@ public final class Mailbox {
     /** A message in a folder. A transaction commits only its last write of each row. */
     private record IndexEntry(int folderId, long expiryMillis, SummaryRow summary) {
         IndexEntry withFlags(int flags) {
-            return new IndexEntry(folderId, expiryMillis, summary.toBuilder().setFlags(flags).build());
+            return new IndexEntry(
+                    folderId, expiryMillis, summary.toBuilder().setFlags(flags).build());
         }
 
         void addToFolder(Transaction transaction, AccountUpdate account) {
@@ -176,8 +180,10 @@ public final class Mailbox {
         }
 
         void writeLocation(Transaction transaction) {
-            MessageLocation location =
-                    MessageLocation.newBuilder().setFolderId(folderId).setExpiryMillis(expiryMillis).build();
+            MessageLocation location = MessageLocation.newBuilder()
+                    .setFolderId(folderId)
+                    .setExpiryMillis(expiryMillis)
+                    .build();
             transaction.putValue(createLocationKey(summary.getUid()), location.toByteString());
         }
 

@@ -1,12 +1,9 @@
 package io.kopra.mail;
 
-import io.kopra.mail.proto.Mail;
-import io.kopra.mail.proto.DueItem;
-import com.google.protobuf.ByteString;
-import java.time.Instant;
 import static io.kopra.mail.AccountKeys.createContactKey;
 import static io.kopra.mail.AccountKeys.createEventKey;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.Transaction;
 import io.kopra.api.proto.Mutation;
@@ -14,8 +11,11 @@ import io.kopra.mail.proto.Change;
 import io.kopra.mail.proto.Change.Kind;
 import io.kopra.mail.proto.Contact;
 import io.kopra.mail.proto.DeleteRequest;
+import io.kopra.mail.proto.DueItem;
 import io.kopra.mail.proto.Event;
 import io.kopra.mail.proto.Invitation;
+import io.kopra.mail.proto.Mail;
+import java.time.Instant;
 import java.util.Optional;
 
 /** The transactions on a user's contacts and events. They share the mailbox's group and change log. */
@@ -35,7 +35,8 @@ public final class Organizer {
     public static Change saveEvent(Transaction transaction, Event event) {
         Key key = createEventKey(event.getEventId());
         long reminderMillis = event.getReminderMillis();
-        if (reminderMillis != 0 && reminderMillis != readEvent(transaction, event.getEventId()).getReminderMillis()) {
+        if (reminderMillis != 0
+                && reminderMillis != readEvent(transaction, event.getEventId()).getReminderMillis()) {
             Actions.scheduleItem(transaction, key, Actions.DELIVER_REMINDER, event.getEventId(), reminderMillis);
         }
         transaction.putValue(key, event.toByteString());

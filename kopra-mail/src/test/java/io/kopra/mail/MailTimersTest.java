@@ -21,7 +21,8 @@ import org.junit.jupiter.api.Test;
 
 class MailTimersTest {
     private static final long ITEM_ID = 1;
-    private static final DeleteRequest DELETE = DeleteRequest.newBuilder().setItemId(ITEM_ID).build();
+    private static final DeleteRequest DELETE =
+            DeleteRequest.newBuilder().setItemId(ITEM_ID).build();
     private static final Map<String, Action<?, ?>> HANDLERS = Map.of(
             Actions.EXPIRE_MESSAGE.getName(), Actions.EXPIRE_MESSAGE,
             Actions.SEND_SCHEDULED_MAIL.getName(), Actions.SEND_SCHEDULED_MAIL,
@@ -87,18 +88,21 @@ class MailTimersTest {
         scheduleMail(20, "bob");
         assertThat(runHandler(fired)).isEqualTo(Mailbox.NO_CHANGE);
         Timer refired = fireTimer(20);
-        assertThat(group.runFunction(ScheduledMails::cancelMail, DELETE).getKind()).isEqualTo(Kind.MAIL_UNSCHEDULED);
+        assertThat(group.runFunction(ScheduledMails::cancelMail, DELETE).getKind())
+                .isEqualTo(Kind.MAIL_UNSCHEDULED);
         assertThat(runHandler(refired)).isEqualTo(Mailbox.NO_CHANGE);
     }
 
     @Test
     void suspendedMailCanOnlyBeDiscarded() {
         scheduleMail(10, "bob");
-        group.timers.replaceAll((key, timer) -> timer.toBuilder().setIsSuspended(true).build());
+        group.timers.replaceAll(
+                (key, timer) -> timer.toBuilder().setIsSuspended(true).build());
 
         assertThatThrownBy(() -> group.runFunction(ScheduledMails::cancelMail, DELETE))
                 .isInstanceOf(ProcedureRefusedException.class);
-        assertThat(group.runFunction(ScheduledMails::discardMail, DELETE).getKind()).isEqualTo(Kind.MAIL_UNSCHEDULED);
+        assertThat(group.runFunction(ScheduledMails::discardMail, DELETE).getKind())
+                .isEqualTo(Kind.MAIL_UNSCHEDULED);
         assertThat(group.timers).isEmpty();
     }
 
@@ -131,7 +135,11 @@ class MailTimersTest {
     private void moveMessage(int folderId, long expiryMillis) {
         group.runFunction(
                 Mailbox::moveMessage,
-                MoveRequest.newBuilder().setUid(ITEM_ID).setFolderId(folderId).setExpiryMillis(expiryMillis).build());
+                MoveRequest.newBuilder()
+                        .setUid(ITEM_ID)
+                        .setFolderId(folderId)
+                        .setExpiryMillis(expiryMillis)
+                        .build());
     }
 
     private void scheduleMail(long sendMillis, String receiverId) {
@@ -147,7 +155,11 @@ class MailTimersTest {
     private void saveEvent(String title, long reminderMillis) {
         group.runFunction(
                 Organizer::saveEvent,
-                Event.newBuilder().setEventId(ITEM_ID).setTitle(title).setReminderMillis(reminderMillis).build());
+                Event.newBuilder()
+                        .setEventId(ITEM_ID)
+                        .setTitle(title)
+                        .setReminderMillis(reminderMillis)
+                        .build());
     }
 
     /** Removes the group's only timer. */
@@ -159,9 +171,11 @@ class MailTimersTest {
     }
 
     private Change runHandler(Timer timer) {
-        Action<?, ?> handler = HANDLERS.get(timer.getMessage().getProcedureCall().getName());
+        Action<?, ?> handler =
+                HANDLERS.get(timer.getMessage().getProcedureCall().getName());
         return Values.parseValue(
                 Change.parser(),
-                group.runFunction(handler::execute, timer.getMessage().getProcedureCall().getArgument()));
+                group.runFunction(
+                        handler::execute, timer.getMessage().getProcedureCall().getArgument()));
     }
 }

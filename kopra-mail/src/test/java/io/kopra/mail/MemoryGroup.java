@@ -1,20 +1,20 @@
 package io.kopra.mail;
 
-import io.kopra.api.proto.TimerChange;
-import io.kopra.api.proto.Timer;
-import io.kopra.api.TimerChanges;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.kopra.api.BufferedTransaction;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.ReadVersion;
 import io.kopra.api.RowReader;
+import io.kopra.api.TimerChanges;
 import io.kopra.api.Transaction;
 import io.kopra.api.WriteBuffer;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.Timer;
+import io.kopra.api.proto.TimerChange;
 import io.kopra.api.proto.Writes;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BiFunction;
 
 /** A group in memory, for testing transaction functions without a cluster. */
@@ -30,14 +30,17 @@ final class MemoryGroup {
         lastWrites = transaction.getWrites();
         lastWrites.getMutationsList().forEach(rows::applyMutation);
         for (TimerChange change : lastWrites.getTimerChangesList()) {
-            timers.compute(TimerChanges.getKey(change), (key, timer) -> change.hasSchedule() ? change.getSchedule() : null);
+            timers.compute(
+                    TimerChanges.getKey(change), (key, timer) -> change.hasSchedule() ? change.getSchedule() : null);
         }
         return result;
     }
 
     BufferedTransaction beginTransaction() {
         return new BufferedTransaction(
-                "group", () -> new ReadVersion(0, 0, resetToken), rows.readThrough(new RowReader() {
+                "group",
+                () -> new ReadVersion(0, 0, resetToken),
+                rows.readThrough(new RowReader() {
                     @Override
                     public ByteString getValue(ByteString key) {
                         return null;
@@ -47,7 +50,8 @@ final class MemoryGroup {
                     public QueryResult scanRows(Scan scan) {
                         return QueryResult.getDefaultInstance();
                     }
-                }), timers::get);
+                }),
+                timers::get);
     }
 
     static AccountRecount recountAccount(Transaction transaction) {

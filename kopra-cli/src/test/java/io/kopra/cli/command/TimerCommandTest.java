@@ -52,11 +52,16 @@ class TimerCommandTest {
 
     @Test
     void setsListsAndCancels() throws Exception {
-        cli.runJson("timer", "set", "g", "later", "--at", FUTURE_TIME, "--call", "p", "x").requireSuccess();
-        cli.runJson("timer", "set", "g", "soon", "--after", 0.1, "--put", "k", "v", "--receiver", "h").requireSuccess();
+        cli.runJson("timer", "set", "g", "later", "--at", FUTURE_TIME, "--call", "p", "x")
+                .requireSuccess();
+        cli.runJson("timer", "set", "g", "soon", "--after", 0.1, "--put", "k", "v", "--receiver", "h")
+                .requireSuccess();
 
         cli.waitUntil(result -> !result.get("value").isJsonNull(), "get", "h", "k");
-        assertThat(cli.runJson("timer", "list", "g").requireSuccess().get("timers").toString())
+        assertThat(cli.runJson("timer", "list", "g")
+                        .requireSuccess()
+                        .get("timers")
+                        .toString())
                 .isEqualTo("[{\"name\":\"later\",\"due_time\":\"" + FUTURE_TIME
                         + "\",\"is_suspended\":false,\"receiver_group_ids\":[\"g\"],\"procedure\":\"p\"}]");
         assertThat(List.of(cancelTimer("soon"), cancelTimer("later"), cancelTimer("later")))
@@ -67,7 +72,8 @@ class TimerCommandTest {
     void refusesBadInput() {
         cli.runJson("timer", "set", "g", "t", "--put", "k", "v").requireError(2, "USAGE", "--after");
         cli.runJson("timer", "set", "g", "t", "--at", "noon", "--put", "k", "v").requireError(2, "USAGE", "ISO 8601");
-        cli.runJson("timer", "set", "g", "t", "--after", "NaN", "--put", "k", "v").requireError(2, "USAGE", "--after");
+        cli.runJson("timer", "set", "g", "t", "--after", "NaN", "--put", "k", "v")
+                .requireError(2, "USAGE", "--after");
         cli.runJson("timer", "set", "g", "t", "--after", 1).requireError(2, "USAGE", "--call");
         cli.runJson("timer", "set", "g", "t".repeat(1_025), "--after", 1, "--delete", "k")
                 .requireError(1, "LIMIT_EXCEEDED", "Timer key");
@@ -76,11 +82,15 @@ class TimerCommandTest {
     @Test
     void optimisticTransactionSchedulesAndCancels() {
         Key key = Key.fromText("t");
-        client.runTransaction("g", TIMEOUT, transaction -> transaction.scheduleCall(key, Instant.parse(FUTURE_TIME), "p", ByteString.EMPTY))
+        client.runTransaction(
+                        "g",
+                        TIMEOUT,
+                        transaction -> transaction.scheduleCall(key, Instant.parse(FUTURE_TIME), "p", ByteString.EMPTY))
                 .requireCommitted();
 
         for (boolean expectedResult : List.of(true, false)) {
-            assertThat(client.computeInTransaction("g", TIMEOUT, transaction -> transaction.cancelCall(key)).value())
+            assertThat(client.computeInTransaction("g", TIMEOUT, transaction -> transaction.cancelCall(key))
+                            .value())
                     .isEqualTo(expectedResult);
         }
     }
@@ -109,10 +119,15 @@ class TimerCommandTest {
         assertThat(resumeAll("")).isZero();
         assertThat(List.of(cancelTimer("t1"), cancelTimer("t2000"))).containsExactly(true, false);
 
-        JsonObject restore = cli.runJson("backup", "restore", "--repository", directory, "--group", "g").requireSuccess();
+        JsonObject restore = cli.runJson("backup", "restore", "--repository", directory, "--group", "g")
+                .requireSuccess();
         assertThat(restore.get("has_suspended_timers").getAsBoolean()).isTrue();
         assertThat(client.listTimers("g", KeyRanges.ALL_KEYS, TIMEOUT).timers()).allMatch(Timer::getIsSuspended);
-        assertThat(cli.runJson("timer", "resume", "g", "t0").requireSuccess().get("is_resumed").getAsBoolean()).isTrue();
+        assertThat(cli.runJson("timer", "resume", "g", "t0")
+                        .requireSuccess()
+                        .get("is_resumed")
+                        .getAsBoolean())
+                .isTrue();
         assertThat(resumeAll("t1")).isEqualTo(1_111);
         assertThat(resumeAll("")).isEqualTo(timerCount - 1_111 - 2);
     }
@@ -125,25 +140,38 @@ class TimerCommandTest {
                 .setRequest(SendRequest.newBuilder().addReceiverIds("bob"))
                 .build();
 
-        mail.runAction("alice", Actions.SCHEDULE_MAIL, scheduled).join().outcome().requireCommitted();
+        mail.runAction("alice", Actions.SCHEDULE_MAIL, scheduled)
+                .join()
+                .outcome()
+                .requireCommitted();
 
         cli.waitUntil(result -> result.get("position").getAsLong() > 0, "get", "bob", "k");
-        assertThat(mail.listMessages("bob", Mailbox.INBOX, Long.MAX_VALUE, 10).join().value()).hasSize(1);
+        assertThat(mail.listMessages("bob", Mailbox.INBOX, Long.MAX_VALUE, 10)
+                        .join()
+                        .value())
+                .hasSize(1);
         assertThat(mail.listScheduledMails("alice", 0, 10).join().value()).isEmpty();
     }
 
     @Test
     void benchmarkVerifiesItsTimers() {
-        JsonObject result = cli.runJson("bench-timers", "--groups", 3, "--timers-per-group", 5, "--delay", 4).requireSuccess();
+        JsonObject result = cli.runJson("bench-timers", "--groups", 3, "--timers-per-group", 5, "--delay", 4)
+                .requireSuccess();
 
         assertThat(result.get("watched_count").getAsInt()).isEqualTo(15);
     }
 
     private boolean cancelTimer(String name) {
-        return cli.runJson("timer", "cancel", "g", name).requireSuccess().get("is_cancelled").getAsBoolean();
+        return cli.runJson("timer", "cancel", "g", name)
+                .requireSuccess()
+                .get("is_cancelled")
+                .getAsBoolean();
     }
 
     private long resumeAll(String prefix) {
-        return cli.runJson("timer", "resume-all", "g", "--prefix", prefix).requireSuccess().get("resumed_count").getAsLong();
+        return cli.runJson("timer", "resume-all", "g", "--prefix", prefix)
+                .requireSuccess()
+                .get("resumed_count")
+                .getAsLong();
     }
 }

@@ -65,6 +65,7 @@ final class Inspector {
                 .setShedShardCount(roles.shedding.countShedShards())
                 .addAllSuccessions(roles.takeovers.listOwnSuccessions())
                 .setOutboxGroupCount(roles.outboxes.getSenderCount())
+                .setOldestDueTimerAgeMillis(roles.timerScheduler.computeOverdueMillis())
                 .setOldestMessageAgeMillis(roles.outboxes.computeOldestMessageAgeMillis(
                         runtime.environment().clock().getWallMillis()))
                 .addAllDivergences(roles.scrubber.getDivergences())

@@ -16,8 +16,10 @@ import io.kopra.core.runtime.Intervals;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -57,7 +59,7 @@ public final class TimerScheduler {
     private long confirmedMillis;
     private long horizonMillis;
 
-    private int runningAttemptCount;
+    private final Set<DueGroup> runningAttempts = new HashSet<>();
     private int stepCount;
     private long lastStepNanos;
     private long nextStepNanos = Long.MAX_VALUE;
@@ -100,6 +102,9 @@ public final class TimerScheduler {
     public long computeOverdueMillis() {
         long oldestMillis =
                 queues.stream().mapToLong(DueQueue::findOldestDueMillis).min().orElse(TimerIndex.MAX_DUE_MILLIS);
+        for (DueGroup group : runningAttempts) {
+            oldestMillis = Math.min(oldestMillis, group.getDueMillis());
+        }
         return Math.max(0, confirmedMillis - oldestMillis);
     }
 
@@ -212,11 +217,11 @@ public final class TimerScheduler {
     }
 
     private boolean canStartAttempt() {
-        return runningAttemptCount < MAX_RUNNING_ATTEMPTS && !replicas.isBacklogged() && pacer.hasTokens();
+        return runningAttempts.size() < MAX_RUNNING_ATTEMPTS && !replicas.isBacklogged() && pacer.hasTokens();
     }
 
     private void startAttempt(DueGroup group) {
-        runningAttemptCount++;
+        runningAttempts.add(group);
         pacer.chargeAttempt();
         replicas.withReplica(group.groupId, replica -> {
             boolean isFiring = isTracked(group) && refreshGroup(group, replica) && shouldFire(group, replica);
@@ -286,7 +291,7 @@ public final class TimerScheduler {
 
     /** The group is still tracked if the attempt has left timers with its due time. */
     private void finishAttempt(DueGroup group, long retryDelayNanos) {
-        runningAttemptCount--;
+        runningAttempts.remove(group);
         if (isTracked(group)) {
             group.nextAttemptNanos = runtime.getNowNanos() + retryDelayNanos;
             getQueue(group).deferGroup(group, retryDelayNanos > 0 && isStuck(group), confirmedMillis);

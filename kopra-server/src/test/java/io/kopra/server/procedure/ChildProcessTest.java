@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.BufferedTransaction;
+import io.kopra.api.Key;
 import io.kopra.api.Procedure;
+import io.kopra.api.ReadVersion;
+import io.kopra.api.TimerChanges;
 import io.kopra.api.Transaction;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Timer;
 import io.kopra.core.transaction.ProcedureAbortedException;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
@@ -18,6 +22,7 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -38,6 +43,18 @@ public class ChildProcessTest {
             System.out.print("loading\nstill loading");
             System.out.flush();
             Thread.sleep(500);
+        }
+    }
+
+    public static final class TimerProcedure extends ProceduresTest.Echo {
+        @Override
+        public ByteString execute(Transaction transaction, ByteString argument) {
+            transaction.scheduleCall(Key.fromText("new"), Instant.ofEpochMilli(5), "echo", argument);
+            return ByteString.copyFromUtf8(List.of(
+                            transaction.cancelCall(Key.fromText("absent")),
+                            transaction.cancelCall(Key.fromText("cancelled")),
+                            transaction.resumeCall(Key.fromText("resumed")))
+                    .toString());
         }
     }
 
@@ -141,6 +158,26 @@ public class ChildProcessTest {
 
         waitUntil("the initializer ends", () -> catchThrowable(() -> runProcedure(file.toString())) == null);
         assertThat(runProcedure(file.toString())).isEqualTo(pid);
+    }
+
+    @Test
+    void childReadsAndChangesTimers() throws Exception {
+        createRunner(TimerProcedure.class.getName(), Duration.ofMinutes(1));
+        Timer suspended = Timer.newBuilder().setIsSuspended(true).build();
+        BufferedTransaction transaction = new BufferedTransaction(
+                "g",
+                () -> new ReadVersion(0, 0, 0),
+                null,
+                key -> key.toStringUtf8().equals("absent") ? null : suspended);
+
+        ByteString result = runner.runProcedure("echo", transaction, ByteString.EMPTY, _ -> {}, _ -> {});
+
+        assertThat(result.toStringUtf8()).isEqualTo("[false, true, true]");
+        assertThat(transaction.getWrites().getTimerChangesList())
+                .map(change ->
+                        change.getKindCase() + " " + TimerChanges.getKey(change).toStringUtf8())
+                .containsExactly("SCHEDULE new", "CANCEL cancelled", "RESUME resumed");
+        assertThat(transaction.getTimer(Key.fromText("new")).getDueMillis()).isEqualTo(5);
     }
 
     private void createRunner(String className, Duration timeout) throws IOException {

@@ -114,6 +114,21 @@ class TimerScenarioTest {
     }
 
     @Test
+    void statusReportsATimerThatCannotFire() {
+        ScheduledCall call = scheduleCall(GROUP_ID, 2_000);
+        Runnable deliverAccepts = script.dropMessages(ScriptedCluster.SentMessage::isAccept);
+        script.runFor(5 * LEASE_NANOS);
+
+        assertThat(script.getMachine(B).getStatus().getOldestDueTimerAgeMillis())
+                .isBetween(7_000L, 9_000L);
+        deliverAccepts.run();
+        awaitDelayMillis(call);
+        script.runFor(LEASE_NANOS);
+        assertThat(script.getMachine(B).getStatus().getOldestDueTimerAgeMillis())
+                .isZero();
+    }
+
+    @Test
     void pendingTimerCausesNoGroupMessage() {
         scheduleCall(GROUP_ID, 2 * HOUR_MILLIS);
         script.runFor(2 * LEASE_NANOS);

@@ -105,7 +105,11 @@ public final class TimerScheduler {
         for (DueGroup group : runningAttempts) {
             oldestMillis = Math.min(oldestMillis, group.getDueMillis());
         }
-        return Math.max(0, confirmedMillis - oldestMillis);
+        long majorityMillis = clocks.getWallClocks().computeConfirmedMillis();
+        long nowMillis = majorityMillis == WallClocks.UNKNOWN_MILLIS
+                ? runtime.environment().clock().getWallMillis()
+                : majorityMillis;
+        return Math.max(0, nowMillis - oldestMillis);
     }
 
     private DueQueue getQueue(int homeSite) {

@@ -34,29 +34,19 @@ import java.util.Set;
  * <p>It also saves the rows and committed entries that give way to a longer log whose history id at their position is unknown, while
  * a site that may have voted for them is silent or was just rebuilt.
  *
- * <p>A rolled-back voter stops at the first frame that shows its loss, and is then rebuilt. So a copy is deleted once all
- * members of its shard answer, and reported if one of them is rebuilt instead.
+ * <p>A copy is deleted once all {@link RollbackSuspects} of its shard answer, and reported if one of them is rebuilt instead.
  */
 public final class OverwrittenEntries {
-    /** How long after a reconnection or a rebuild the background repair may take to reach a tail. */
-    private static final int REPAIR_WINDOW_LEASES = 300;
-
     private final NodeRuntime runtime;
     private final LocalVoter localVoter;
     private final Topology topology;
     private final ReplicaSaver saver;
     private final SavedCopies copies;
+    private final RollbackSuspects suspects;
 
-    /** By shard and site, the end of the window after the latest rebuild of that voter. */
-    private final Table<Integer, Integer, Long> rebuildWindowEndNanos = HashBasedTable.create();
-
-    /** The copies whose shards had only responsive members at the previous review. */
+    /** The copies whose shards had no suspects at the previous review. */
     private Set<Long> confirmedCopyIds = Set.of();
 
-    private List<Integer> rebuildingShards = List.of();
-    private List<VoterSet> voterSets = List.of();
-    private long inspectedMapVersion;
-    private long reconnectionWindowEndNanos;
     private long nextReviewNanos;
 
     public OverwrittenEntries(
@@ -67,14 +57,14 @@ public final class OverwrittenEntries {
         this.saver = saver;
         this.copies = copies;
         nextReviewNanos = runtime.getNowNanos();
-        reconnectionWindowEndNanos = localVoter.incarnation() > 1 ? computeWindowEndNanos() : runtime.getNowNanos();
+        suspects = new RollbackSuspects(runtime, localVoter);
         replicaLog.setOverwriteListener(this::saveEntries);
         replicaLog.setSkipListener(this::saveBeforeSkip);
     }
 
     private void saveEntries(Replica replica, long firstPosition) {
         // This process has acknowledged nothing that it has not committed.
-        if (runtime.getNowNanos() < reconnectionWindowEndNanos
+        if (suspects.findSuspectSites(replica.getShard()) != 0
                 && !localVoter.isOwnBallot(replica.getAcceptedBallot())) {
             saver.saveTail(replica, firstPosition);
         }
@@ -115,43 +105,17 @@ public final class OverwrittenEntries {
     }
 
     private void saveIfVoterIsSuspect(Replica replica) {
-        VoterSet voters = topology.findVoters(replica.getShard());
         // A recovery or a forced start discards entries by design.
         long generation = ShardRecords.getGeneration(topology.getShardMap().getShards(replica.getShard()));
-        if (voters == null
-                || runtime.getNowNanos() >= reconnectionWindowEndNanos
-                || replica.getState().getShardGeneration() != generation) {
-            return;
-        }
-        // A new peer counts as responsive before its first reply, which a rolled-back one never sends.
-        int intactSites = voters.selectMemberSites(peer -> peer.isKnownResponsive() && peer.getRoundTripMicros() > 0)
-                & ~findRebuiltSites(replica.getShard());
-        if (SiteSets.countSites(intactSites | replica.getState().getAbsentSites()) < voters.getSiteCount()) {
+        if ((suspects.findSuspectSites(replica.getShard()) & ~replica.getState().getAbsentSites()) != 0
+                && topology.findVoters(replica.getShard()) != null
+                && replica.getState().getShardGeneration() == generation) {
             saver.saveInBackground(replica);
         }
     }
 
-    private int findRebuiltSites(int shard) {
-        return rebuildWindowEndNanos.row(shard).entrySet().stream()
-                .filter(entry -> runtime.getNowNanos() < entry.getValue())
-                .mapToInt(entry -> SiteSets.of(entry.getKey()))
-                .sum();
-    }
-
     public void runTick() {
-        if (inspectedMapVersion != topology.getShardMap().getVersion()) {
-            inspectedMapVersion = topology.getShardMap().getVersion();
-            rebuildingShards = topology.listRebuildingShards();
-            voterSets = topology.listVoterSets();
-        }
-        if (!voterSets.stream().allMatch(VoterSet::hasResponsiveMajority)) {
-            reconnectionWindowEndNanos = computeWindowEndNanos();
-        }
-        for (int shard : rebuildingShards) {
-            for (Join join : topology.getShardMap().getShards(shard).getJoinsList()) {
-                rebuildWindowEndNanos.put(shard, join.getSite(), computeWindowEndNanos());
-            }
-        }
+        suspects.runTick();
         if (runtime.getNowNanos() >= nextReviewNanos) {
             nextReviewNanos = runtime.getNowNanos() + runtime.intervals().leaseNanos();
             reviewCopies();
@@ -163,28 +127,16 @@ public final class OverwrittenEntries {
         confirmedCopyIds = new HashSet<>();
         for (SavedCopyRecord record : copies.listRecords(SavedCopyRecord.Stage.UNCONFIRMED)) {
             int shard = topology.computeShard(record.getCopy().getGroupId());
-            if (findRebuiltSites(shard) != 0) {
+            if (suspects.findRebuiltSites(shard) != 0) {
                 copies.saveRecord(record.toBuilder()
                         .setStage(SavedCopyRecord.Stage.REPORTED)
                         .build());
-            } else if (areAllMembersResponsive(shard)) {
+            } else if (suspects.haveAllAnswered(shard)) {
                 confirmedCopyIds.add(record.getCopy().getCopyId());
                 if (previousIds.contains(record.getCopy().getCopyId())) {
                     copies.deleteCopy(record);
                 }
             }
         }
-    }
-
-    /** A shard moves away only while all its voters run. */
-    private boolean areAllMembersResponsive(int shard) {
-        VoterSet voters = topology.findVoters(shard);
-        return voters == null
-                || SiteSets.countSites(voters.selectMemberSites(Peer::isKnownResponsive)) == voters.getSiteCount();
-    }
-
-    private long computeWindowEndNanos() {
-        return runtime.getNowNanos()
-                + REPAIR_WINDOW_LEASES * runtime.intervals().leaseNanos();
     }
 }

@@ -1,5 +1,6 @@
 package io.kopra.core.fork;
 
+import io.kopra.core.runtime.EventCounts;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.Row;
@@ -87,6 +88,23 @@ public final class ReplicaSaver {
         batches.runAfterWrite(save::saveNextPage);
     }
 
+    /** Saves the side of a fork in a shard that has left this node. Passes false to {@code onFinished} if that must be repeated. */
+    public void saveReleasedReplica(Replica replica, Consumer<Boolean> onFinished) {
+        if (!canStartSave(replica)) {
+            onFinished.accept(false);
+            return;
+        }
+        runtime.countEvent(EventCounts.Event.HISTORY_CONFLICTS);
+        SavedCopyRecord.Builder record = copies.startCopy(replica, SavedCopy.Cause.FORK, replica.getLastPosition());
+        Save save = new Save(replica, record, isComplete -> {
+            finishCopy(record, isComplete, SavedCopyRecord.Stage.REPORTED);
+            onFinished.accept(isComplete);
+        });
+        save.isReleased = true;
+        saves.putState(replica, save);
+        batches.runAfterWrite(save::saveNextPage);
+    }
+
     /**
      * Saves the replica as it is now, as an {@code UNCONFIRMED} copy, while the caller discards its data. No vote waits for the
      * copy, so a crash or a full disk loses an incomplete one.
@@ -129,6 +147,7 @@ public final class ReplicaSaver {
         private final long firstHeapPosition;
         private final ArrayDeque<Entry> heapEntries;
         private long nextPosition;
+        private boolean isReleased;
 
         Save(Replica replica, SavedCopyRecord.Builder record, Consumer<Boolean> onFinished) {
             this.replica = replica;
@@ -149,7 +168,7 @@ public final class ReplicaSaver {
         }
 
         void saveNextPage() {
-            if (runtime.isDiskFull() || localVoter.topology().findVoters(replica.getShard()) == null) {
+            if (runtime.isDiskFull() || (!isReleased && localVoter.topology().findVoters(replica.getShard()) == null)) {
                 finishSave(false);
             } else if (rowScan != null && rowScan.hasNextPage()) {
                 rowScan.readPage(this::convertRows, entry -> addPage(commitPosition, List.of(entry)));

@@ -1,5 +1,7 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.membership.copy.HeaderCheckpoints;
+import io.kopra.core.fork.ReplicaSaver;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
@@ -101,6 +103,7 @@ public final class Membership {
             Host host,
             ChangeLog changeLog,
             RowFetcher rowFetcher,
+            ReplicaSaver saver,
             RecoveredState recovered,
             LongSupplier maxLeaseNanos) {
         this.runtime = runtime;
@@ -116,7 +119,8 @@ public final class Membership {
         branchFence = new BranchFence(runtime, topology, this::sendMapNotice);
         CopyContext context = new CopyContext(
                 runtime, localVoter, batches, replicas, replicaLog, changeLog, rowFetcher, this::sendMessage);
-        cleaner = new ShardCleaner(runtime, topology, batches, replicaLog, recovered);
+        HeaderCheckpoints checkpoints = new HeaderCheckpoints(topology, replicas);
+        cleaner = new ShardCleaner(context, checkpoints, saver, recovered);
         copier = new ShardCopier(context, clocks, cleaner, recovered.copiedJoinEpochs());
         streams = rowFetcher.getStreams();
         reconfigurationAcceptor =
@@ -126,6 +130,7 @@ public final class Membership {
         source = new CopySource(
                 context,
                 cleaner,
+                checkpoints,
                 messenger.getReplyQueues().background(),
                 maxLeaseNanos,
                 reconfigurationAcceptor::getState);
@@ -269,6 +274,7 @@ public final class Membership {
         if (reply.getHeaderPage().hasFallbackState()) {
             reconfigurationAcceptor.mergeState(reply.getHeaderPage().getFallbackState());
         }
+        cleaner.handleReply(sender, reply);
         copier.handleReply(sender, reply);
     }
 
@@ -326,6 +332,7 @@ public final class Membership {
         if (resync == null && !batches.isStalled()) {
             MemberReport.Builder report = MemberReport.newBuilder()
                     .setControllerId(probe.getControllerId())
+                    .setHasUncheckedShards(cleaner.hasUncheckedShards())
                     .setIsDiskFull(runtime.isDiskFull())
                     .setStoredBytes(runtime.environment().storage().getStoredBytes())
                     .setFreeBytes(runtime.environment().storage().getFreeBytes())

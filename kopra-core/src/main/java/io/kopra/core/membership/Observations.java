@@ -50,6 +50,11 @@ record Observations(
         return report != null && report.getCopiedJoinEpochsOrDefault(shard, 0) == joinEpoch;
     }
 
+    boolean hasUncheckedShards(int memberId) {
+        MemberReport report = liveReports.get(memberId);
+        return report != null && report.getHasUncheckedShards();
+    }
+
     boolean hasLearned(int memberId, int shard) {
         MemberReport report = liveReports.get(memberId);
         return report != null && report.getLearnedShardsList().contains(shard);

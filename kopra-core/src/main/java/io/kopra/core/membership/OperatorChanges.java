@@ -158,6 +158,10 @@ final class OperatorChanges {
     }
 
     private void setAddress(Member node) {
+        if (shardMap.getSitesCount() == 1) {
+            throw createRefusal(
+                    "A node of a cluster with one site cannot change its address, because no peer could stop a process at the old one");
+        }
         Member member = getMember(node.getNodeName());
         Member holder =
                 ShardRecords.findMember(shardMap, other -> other.getAddress().equals(node.getAddress()));

@@ -135,6 +135,7 @@ final class Roles {
     final Takeovers takeovers;
     private final Retention retention;
     final Learner learner;
+    final ReplicaSaver saver;
     private final FullDiskBypass fullDiskBypass;
     private final Acceptor acceptor;
     private final BatchFollower batchFollower;
@@ -278,7 +279,7 @@ final class Roles {
 
         valueIndexer = new ValueIndexer(runtime, localVoter, replicas, this::submitCall);
         savedCopies = new SavedCopies(runtime, localVoter, batches, replicas);
-        ReplicaSaver saver = new ReplicaSaver(runtime, localVoter, batches, replicas, savedCopies);
+        saver = new ReplicaSaver(runtime, localVoter, batches, replicas, savedCopies);
         rejectedRows = new RejectedRows(runtime, replicas, replicaLog, saver, savedCopies, this::submitCall);
         scrubber = new Scrubber(
                 runtime,

@@ -139,6 +139,7 @@ final class RunningNode implements Membership.Host {
                 this,
                 roles.changeLog,
                 roles.rowFetcher,
+                roles.saver,
                 recovered,
                 peerRecords::getMaxLeaseNanos);
         rollbackGuard = new RollbackGuard(

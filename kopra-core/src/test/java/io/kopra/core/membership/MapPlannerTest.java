@@ -272,6 +272,15 @@ class MapPlannerTest {
     }
 
     @Test
+    void refusesAnAddressChangeWithOneSite() {
+        shardMap = createMap(1, 2, 64);
+        MembershipChange.Builder change = MembershipChange.newBuilder()
+                .setSetAddress(Member.newBuilder().setNodeName("a1").setAddress("new:1"));
+
+        assertThatThrownBy(() -> applyChange(change)).hasMessageContaining("one site cannot change its address");
+    }
+
+    @Test
     void changeIsAcceptedWhileAShardMovesInAnotherSiteAndWaitsForThatMove() {
         shardMap = createMap(3, 2, 64);
         applyChange(MembershipChange.newBuilder().setDrain("b0"));

@@ -18,6 +18,7 @@ class MapStoreTest {
         assertThat(parseVersion(ByteString.copyFromUtf8("hello"))).isZero();
         assertThat(parseVersion(foreignMap.toByteString())).isZero();
         assertThat(parseVersion(CURRENT_MAP.toByteString())).isEqualTo(3);
+        assertThat(parseVersion(MapStore.encodeMap(CURRENT_MAP))).isEqualTo(3);
     }
 
     private static long parseVersion(ByteString value) {

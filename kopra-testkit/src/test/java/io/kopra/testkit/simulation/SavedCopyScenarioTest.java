@@ -129,9 +129,12 @@ class SavedCopyScenarioTest {
         script.runFor(LEASE_NANOS);
         script.getMachine(A).killProcess().run();
         script.commitWrite(B);
+        Runnable restart = script.getMachine(C).killProcess();
 
         heal.run();
         script.runUntil(() -> script.getCounter(A, "learned_entries") > 0);
+        restart.run();
+        script.runFor(LEASE_NANOS / 2);
         assertThat(findErasureBlocker(A)).get().asString().contains("has not yet decided");
         script.runFor(3 * LEASE_NANOS);
 
@@ -262,6 +265,31 @@ class SavedCopyScenarioTest {
         commitWrites(A, 2);
 
         healWitness.run();
+        script.auditCluster();
+
+        assertThat(forked.listReportedCopies()).isEmpty();
+    }
+
+    /** B has answered the restarted witness C, so its later loss is no rollback during that restart. */
+    @Test
+    void diskLossAfterARestartReportsNothing() {
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B));
+        script.runFor(LEASE_NANOS);
+        Runnable healReports = script.dropMessages(sent -> sent.body() instanceof Applied);
+        Runnable healWitness = script.dropMessages(
+                sent -> sent.receiverSite() == C && sent.body().groupId().equals(GROUP_ID) && !sent.isAccept());
+        commitWrites(A, 2);
+        restartNode(C);
+        Runnable healAccepts = script.dropMessages(
+                sent -> sent.receiverSite() == C && sent.body().groupId().equals(GROUP_ID));
+        healReports.run();
+        script.getMachine(B).getData().wipeDisks().run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        commitWrites(A, 3);
+
+        healWitness.run();
+        healAccepts.run();
         script.auditCluster();
 
         assertThat(forked.listReportedCopies()).isEmpty();

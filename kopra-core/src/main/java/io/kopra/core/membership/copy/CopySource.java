@@ -1,5 +1,8 @@
 package io.kopra.core.membership.copy;
 
+import com.google.common.collect.Maps;
+import java.util.Objects;
+import java.util.Map;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
@@ -68,6 +71,7 @@ public final class CopySource {
     public CopySource(
             CopyContext context,
             ShardCleaner cleaner,
+            HeaderCheckpoints checkpoints,
             ReplyQueue replies,
             LongSupplier maxLeaseNanos,
             Supplier<FallbackState> fallbackState) {
@@ -84,7 +88,7 @@ public final class CopySource {
         streams = new OutboundStreams(context, replies);
         this.maxLeaseNanos = maxLeaseNanos;
         this.fallbackState = fallbackState;
-        checkpoints = new HeaderCheckpoints(topology, replicas);
+        this.checkpoints = checkpoints;
         summaries = new ResyncSummaries(
                 runtime,
                 topology,
@@ -101,12 +105,34 @@ public final class CopySource {
     public void handleRequest(Member member, CopyRequest request) {
         if (request.hasRowsGeneration()) {
             streams.pullGroups(member.getMemberId(), removeUnservedGroups(request));
+        } else if (request.hasGetHeaders()) {
+            sendHeaders(member.getMemberId(), request);
         } else if (!request.hasPullCommits()) {
             handleLogRequest(member, request);
         } else if (topology.isDiskVerified()
                 && ShardRecords.getSourceId(getShard(request), member.getSite()) == topology.getMemberId()) {
             feeds.handleRequest(member.getMemberId(), request);
         }
+    }
+
+    private void sendHeaders(int memberId, CopyRequest request) {
+        List<String> groupIds = request.getGetHeaders().getGroupIdsList();
+        if (!holdsVotes(request)) {
+            return;
+        }
+        replicas.withReplicas(groupIds, loaded -> {
+            CopyReply.Builder reply = createReply(request);
+            loaded.forEach(replica ->
+                    reply.getHeaderPageBuilder().addHeadersBuilder().setHeader(ReplicaCodec.createHeader(replica, 0)));
+            if (holdsVotes(request)) {
+                sendReply(memberId, reply);
+            }
+        });
+    }
+
+    private boolean holdsVotes(CopyRequest request) {
+        return topology.isHistoryVerified()
+                && ShardRecords.getSourceId(getShard(request), topology.getSite()) == topology.getMemberId();
     }
 
     /** The stream then ends at once, and its receiver asks another source. */

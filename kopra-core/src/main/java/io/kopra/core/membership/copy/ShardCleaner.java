@@ -1,5 +1,9 @@
 package io.kopra.core.membership.copy;
 
+import io.kopra.core.proto.CopyReply;
+import io.kopra.core.fork.ReplicaSaver;
+import java.util.function.IntFunction;
+import java.util.TreeMap;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
@@ -28,10 +32,17 @@ import org.jspecify.annotations.Nullable;
  * lists of removed members.
  */
 public final class ShardCleaner {
+    private static final int MAX_CHECKS = 32;
+
     private final NodeRuntime runtime;
     private final Topology topology;
     private final BatchWriter batches;
     private final ReplicaLog replicaLog;
+
+    private final IntFunction<ReleaseCheck> checkFactory;
+    private final Map<Integer, ReleaseCheck> checksByShard = new TreeMap<>();
+    /** The released shards that may be deleted. */
+    private final BitSet checkedShards = new BitSet();
 
     /** The shards that may have data here. */
     private final BitSet occupiedShards = new BitSet();
@@ -41,19 +52,17 @@ public final class ShardCleaner {
     private final Map<Integer, Long> learnedGenerations;
 
     private boolean hasScannedStore;
+    private boolean hasStoredShard;
     private boolean hasUsableShardsChanged;
     private int removedMemberCount;
 
     public ShardCleaner(
-            NodeRuntime runtime,
-            Topology topology,
-            BatchWriter batches,
-            ReplicaLog replicaLog,
-            RecoveredState recovered) {
-        this.runtime = runtime;
-        this.topology = topology;
-        this.batches = batches;
-        this.replicaLog = replicaLog;
+            CopyContext context, HeaderCheckpoints checkpoints, ReplicaSaver saver, RecoveredState recovered) {
+        runtime = context.runtime();
+        topology = context.topology();
+        batches = context.batches();
+        replicaLog = context.replicaLog();
+        checkFactory = shard -> new ReleaseCheck(context, checkpoints, saver, shard, this::finishCheck);
         try (StoreSnapshot snapshot = runtime.environment().storage().acquireSnapshot()) {
             learnedGenerations = StoreKeys.readShardValues(snapshot, StoreKeys.LEARNED_GENERATIONS);
         }
@@ -91,6 +100,7 @@ public final class ShardCleaner {
         boolean keepsAllData = ShardRecords.isEvicted(shardMap, topology.getMemberId());
         Member member = ShardRecords.findMemberById(shardMap, topology.getMemberId());
         boolean keepsRecoveredData = member != null && member.getKeepsRecoveredData();
+        hasStoredShard = false;
         for (int shard = 0; shard < shardMap.getShardsCount(); shard++) {
             Shard record = shardMap.getShards(shard);
             updateLearnedGeneration(shard, record);
@@ -99,11 +109,14 @@ public final class ShardCleaner {
                     && isUsable(shard);
             if (isStored) {
                 occupiedShards.set(shard);
+                hasStoredShard = true;
             }
             boolean isKept =
                     keepsAllData || (keepsRecoveredData && ShardRecords.getGeneration(shardMap.getShards(shard)) != 0);
             releasedShards.set(shard, !isStored && !isKept && occupiedShards.get(shard));
         }
+        checkedShards.and(releasedShards);
+        checksByShard.keySet().removeIf(shard -> !releasedShards.get(shard));
         if (removedMemberCount != shardMap.getLastMemberId() - shardMap.getMembersCount()) {
             removedMemberCount = shardMap.getLastMemberId() - shardMap.getMembersCount();
             for (ChangeListKind kind : ChangeListKind.values()) {
@@ -174,14 +187,45 @@ public final class ShardCleaner {
 
     /** Called once per tick. */
     public void dropReleasedShards() {
-        if (!releasedShards.isEmpty()) {
-            BitSet droppedShards = replicaLog.dropIdleShards(releasedShards);
+        startChecks();
+        List.copyOf(checksByShard.values()).forEach(ReleaseCheck::advanceCheck);
+        if (!checkedShards.isEmpty()) {
+            BitSet droppedShards = replicaLog.dropIdleShards(checkedShards);
             releasedShards.andNot(droppedShards);
             occupiedShards.andNot(droppedShards);
             runtime.events().countEvents(EventCounts.Event.DROPPED_SHARDS, droppedShards.cardinality());
             if (!droppedShards.isEmpty()) {
                 reviewShards();
             }
+        }
+    }
+
+    /** A learner's copy has no votes. */
+    private void startChecks() {
+        releasedShards.stream().filter(shard -> !checkedShards.get(shard)).forEach(shard -> {
+            if (learnedGenerations.containsKey(shard)) {
+                checkedShards.set(shard);
+            } else if (checksByShard.size() < MAX_CHECKS) {
+                checksByShard.computeIfAbsent(shard, checkFactory::apply);
+            }
+        });
+    }
+
+    private void finishCheck(int shard) {
+        if (checksByShard.remove(shard) != null) {
+            checkedShards.set(shard);
+        }
+    }
+
+    /** Returns whether this node has a shard, or has yet to compare one that has left it with the voters. */
+    public boolean hasUncheckedShards() {
+        return !hasScannedStore || hasStoredShard || checkedShards.cardinality() < releasedShards.cardinality();
+    }
+
+    public void handleReply(Member source, CopyReply reply) {
+        ReleaseCheck check = checksByShard.get(reply.getShard());
+        if (check != null) {
+            check.handleReply(source.getMemberId(), reply);
         }
     }
 }

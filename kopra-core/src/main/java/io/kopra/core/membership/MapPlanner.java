@@ -282,6 +282,9 @@ final class MapPlanner {
                 limits.addHolder(ShardRecords.getSourceId(editor.getShard(index), site));
                 if (moves.isMoving(index, site)) {
                     limits.addMove(owner);
+                } else if (ShardRecords.getVoterId(editor.getShard(index), site) == owner.getMemberId()
+                        && ShardRecords.findBackfill(editor.getShard(index), site) != null) {
+                    limits.addBackfill(owner);
                 }
             });
         }

@@ -204,7 +204,7 @@ final class MapStore {
         // A member that adopts its removal sets its data aside, which the others need until one of them has the map.
         if (ShardRecords.findMemberById(shardMap, topology.getMemberId()) == null) {
             runtime.timers().scheduleAfter(runtime.intervals().leaseNanos(), () -> publishMap(shardMap));
-            for (List<Member> subtree : MemberTree.listSubtrees(shardMap)) {
+            for (List<Member> subtree : MemberTree.listSubtrees(shardMap, runtime.settings())) {
                 messenger.sendShardMap(subtree.getFirst().getAddress(), shardMap);
                 // A node answers an older map with its own, which this member then adopts.
                 messenger.sendShardMap(subtree.getFirst().getAddress(), previous);
@@ -216,7 +216,7 @@ final class MapStore {
                 .filter(member -> topology.findMember(member.getMemberId()) == null)
                 .forEach(removed -> messenger.sendToAddress(removed.getAddress(), createNotice(List.of())));
         // The subtree of a failed relay gets the map from its peers' next frames, or else with its next probes.
-        for (List<Member> subtree : MemberTree.listSubtrees(shardMap)) {
+        for (List<Member> subtree : MemberTree.listSubtrees(shardMap, runtime.settings())) {
             List<Integer> memberIds = subtree.stream()
                     .map(Member::getMemberId)
                     .filter(memberId -> memberId != topology.getMemberId())

@@ -120,7 +120,7 @@ final class MemberMonitor {
 
     /** Probes the relay of each subtree directly, and its other members through it. */
     private void sendProbes(Set<Integer> dueIds, long nowNanos) {
-        List<List<Member>> subtrees = MemberTree.listSubtrees(topology.getShardMap());
+        List<List<Member>> subtrees = MemberTree.listSubtrees(topology.getShardMap(), runtime.settings());
         List<Integer> relayIds = subtrees.stream().map(this::chooseRelayId).toList();
         Map<Integer, IndirectProbe.Builder> probesByRelayId = new TreeMap<>();
         for (int index = 0; index < subtrees.size(); index++) {

@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.model.NodeSettings;
 import com.google.common.collect.Lists;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
@@ -7,12 +8,9 @@ import java.util.List;
 
 /** A node reaches all members through one relay in each subtree, so its connections do not grow with the cluster. */
 final class MemberTree {
-    /** Also the size of a subtree at 1,024 members. */
-    static final int MAX_SUBTREE_COUNT = 32;
-
     private MemberTree() {}
 
-    static List<List<Member>> listSubtrees(ShardMap shardMap) {
-        return Lists.partition(shardMap.getMembersList(), Math.ceilDiv(shardMap.getMembersCount(), MAX_SUBTREE_COUNT));
+    static List<List<Member>> listSubtrees(ShardMap shardMap, NodeSettings settings) {
+        return Lists.partition(shardMap.getMembersList(), Math.ceilDiv(shardMap.getMembersCount(), settings.capacity().maxRelayCount()));
     }
 }

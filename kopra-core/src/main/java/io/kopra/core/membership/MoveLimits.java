@@ -20,6 +20,7 @@ final class MoveLimits {
 
     private final Map<Integer, MemberReport> reports;
     private final Multiset<Integer> holderIds = HashMultiset.create();
+    private final Multiset<Integer> backfillerIds = HashMultiset.create();
     private final Multiset<Integer> receiverIds = HashMultiset.create();
 
     /** The members of a node share its disk. */
@@ -34,6 +35,12 @@ final class MoveLimits {
     /** Call this for each shard first. */
     void addHolder(int memberId) {
         holderIds.add(memberId);
+    }
+
+    /** Call this first for each shard whose rows {@code voter} has yet to fetch. */
+    void addBackfill(Member voter) {
+        backfillerIds.add(voter.getMemberId());
+        receivingNodeNames.add(MemberNames.getNodeName(voter.getNodeName()));
     }
 
     void addMove(Member receiver) {
@@ -65,7 +72,7 @@ final class MoveLimits {
                 MemberReport report = reports.get(holder.getElement());
                 if (report != null) {
                     byteCount += report.getStoredBytes();
-                    shardCount += holder.getCount();
+                    shardCount += holder.getCount() - backfillerIds.count(holder.getElement());
                 }
             }
             meanShardBytes = byteCount / Math.max(1, shardCount);

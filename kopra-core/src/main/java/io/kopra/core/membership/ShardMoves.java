@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * and the members.
  *
  * <ol>
- *   <li>The new member is a learner, and copies the shard while the old one votes. This step is omitted if the old one is down.
+ *   <li>The new member is a learner, and copies the shard while the old one votes. This step is omitted if the old one is down, or has no space for its rows.
  *   <li>It joins: it copies the logs from a majority, and the site has no vote.
  *   <li>It votes, and backfills the rows that it lacks. The old member is released when no voter lacks any.
  * </ol>
@@ -75,8 +75,10 @@ final class ShardMoves {
         if (memberId == targetId || !observations.canJoin(targetId)) {
             return false;
         }
-        boolean isDown = observations.downIds().contains(memberId);
-        if (!isDown && learnerId != targetId) {
+        // A voter with a full disk never ends its backfill, for which a learner would wait.
+        boolean skipsLearner = observations.downIds().contains(memberId)
+                || (isDownOrFull(memberId) && ShardRecords.findBackfill(shard, site) != null);
+        if (!skipsLearner && learnerId != targetId) {
             boolean canLearn = mayStart && !shard.getIsRecovering() && shard.getBackfillsCount() == 0;
             if (canLearn) {
                 editor.addLearner(index, targetId);
@@ -84,7 +86,7 @@ final class ShardMoves {
             return canLearn;
         }
         if (hasLiveMajorityWithout(shard, memberId)
-                && (isDown || (canCutOver(index, memberId, targetId) && tryCountCutover(site)))) {
+                && (skipsLearner || (canCutOver(index, memberId, targetId) && tryCountCutover(site)))) {
             editor.startJoin(index, site, targetId);
             return learnerId != targetId;
         }

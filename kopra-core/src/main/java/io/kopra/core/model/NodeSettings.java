@@ -63,8 +63,17 @@ public record NodeSettings(
      * @param maxBufferedBytes bounds each of: admitted requests, log entries on the heap, and unwritten batches
      * @param maxRedoBytes the WAL bytes after which a changed group is written to the store; bounds restart time
      * @param watchHistoryBytes the size of the off-heap buffer of recent changes that watches resume from
+     * @param maxRelayCount bounds the members to which this node sends a new map or a probe itself
      */
-    public record Capacity(int maxCachedGroups, long maxBufferedBytes, long maxRedoBytes, int watchHistoryBytes) {
+    public record Capacity(
+            int maxCachedGroups, long maxBufferedBytes, long maxRedoBytes, int watchHistoryBytes, int maxRelayCount) {
+        /** Also the size of each relay's subtree at 1,024 members. */
+        public static final int DEFAULT_RELAY_COUNT = 32;
+
+        public Capacity(int maxCachedGroups, long maxBufferedBytes, long maxRedoBytes, int watchHistoryBytes) {
+            this(maxCachedGroups, maxBufferedBytes, maxRedoBytes, watchHistoryBytes, DEFAULT_RELAY_COUNT);
+        }
+
         /** Returns the budget of each stage of the transfers between nodes. It has space for several of the largest rows. */
         public long getTransferBytes() {
             return Math.max(maxBufferedBytes, 32L << 20);

@@ -41,6 +41,7 @@ class MapPlannerTest {
     private final Map<Integer, List<Integer>> skippedIds = new HashMap<>();
     private ShardMap shardMap = createMap(5, 2, 64);
     private int joinCount;
+    private boolean stallsBackfills;
 
     @Test
     void movesNoShardThatWouldLeaveAProcedureToAMinority() {
@@ -269,6 +270,21 @@ class MapPlannerTest {
         settleMap();
         assertThat(joinCount).isEqualTo(32);
         assertThat(listMembers(0)).extracting(Member::getNodeName).containsExactly("a1", "new");
+    }
+
+    @Test
+    void rowsThatAreNotFetchedYetCountAgainstTheDisk() {
+        shardMap = createMap(3, 2, 64);
+        capacitiesInShards.put("c1", 40);
+        stallsBackfills = true;
+        downIds.add(getMember("c0").getMemberId());
+        deadIds.add(getMember("c0").getMemberId());
+
+        for (int round = 0; round < 20; round++) {
+            planOnce(Map.of());
+        }
+
+        assertThat(countStoredShards(getMember("c1"))).isEqualTo(40);
     }
 
     @Test
@@ -534,7 +550,7 @@ class MapPlannerTest {
                             shard.getMemberIds(join.getSite()),
                             (_, report) -> report.toBuilder()
                                     .putCopiedJoinEpochs(shardIndex, join.getEpoch())
-                                    .putBackfilledJoinEpochs(shardIndex, join.getEpoch())
+                                    .putBackfilledJoinEpochs(shardIndex, stallsBackfills ? 0 : join.getEpoch())
                                     .build()));
             shard.getLearnerIdsList()
                     .forEach(memberId -> reports.computeIfPresent(
@@ -553,7 +569,7 @@ class MapPlannerTest {
     }
 
     private MemberReport.Builder createDiskReport(Member member) {
-        int shardCount = capacitiesInShards.isEmpty() ? 0 : countStoredShards(member);
+        int shardCount = capacitiesInShards.isEmpty() ? 0 : stallsBackfills ? countShardsWithRows(member) : countStoredShards(member);
         int capacity = capacitiesInShards.getOrDefault(member.getNodeName(), shardMap.getShardsCount());
         return MemberReport.newBuilder()
                 .setStoredBytes(shardCount * SHARD_BYTES)
@@ -563,6 +579,13 @@ class MapPlannerTest {
     private int countStoredShards(Member member) {
         return (int) shardMap.getShardsList().stream()
                 .filter(shard -> ShardRecords.isStoredBy(shard, member.getSite(), member.getMemberId()))
+                .count();
+    }
+
+    private int countShardsWithRows(Member member) {
+        return (int) shardMap.getShardsList().stream()
+                .filter(shard -> ShardRecords.getSourceId(shard, member.getSite()) == member.getMemberId()
+                        && ShardRecords.findBackfill(shard, member.getSite()) == null)
                 .count();
     }
 

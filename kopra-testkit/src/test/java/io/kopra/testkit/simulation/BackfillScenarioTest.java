@@ -137,6 +137,22 @@ class BackfillScenarioTest {
     }
 
     @Test
+    void voterWhoseDiskFillsDuringItsBackfillIsReplaced() {
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        Runnable deliverRows = moves.dropRowRequests();
+        moves.rebuildVotes(C);
+        Runnable _ = script.getHardware(C).fullDisk.addHold();
+        script.runFor(LEASE_NANOS);
+        deliverRows.run();
+
+        Machine successor = moves.replaceNode(C);
+
+        moves.auditCluster();
+        assertThat(moves.isVoter(successor)).isTrue();
+    }
+
+    @Test
     void nodeThatIsReplacedWhileDownKeepsItsRowsUntilTheBackfillEnds() {
         script.commitWrite(A);
         script.runFor(LEASE_NANOS);

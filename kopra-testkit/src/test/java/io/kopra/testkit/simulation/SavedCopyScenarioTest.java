@@ -213,16 +213,18 @@ class SavedCopyScenarioTest {
         assertLostCommitsAreSaved();
     }
 
-    @Test
-    void rejectedReplicaServesNoCurrentReadWhileItCannotSaveItsRows() {
-        Runnable heal = forkGroup("ab", 1, 1);
+    /** As the home, B reads locally unless it has a mark. */
+    @ParameterizedTest
+    @CsvSource({"ab, 1", "ab, 3", "ba, 3"})
+    void rejectedReplicaServesNoCurrentReadWhileItCannotSaveItsRows(String fullSites, int firstCount) {
+        Runnable heal = forkGroup(fullSites, firstCount, 1);
         Runnable _ = script.getHardware(B).fullDisk.addHold();
         heal.run();
         script.runFor(10 * LEASE_NANOS);
 
         Response response = script.submit(B, script.createRead(GROUP_ID)).awaitResponse();
 
-        long keptHistoryId = forked.commits.getFirst().response().getHistoryId();
+        long keptHistoryId = forked.commits.get(firstCount - 1).response().getHistoryId();
         assertThat(response).matches(read -> read.hasError() || read.getHistoryId() == keptHistoryId);
     }
 

@@ -48,10 +48,14 @@ final class ShardEpochs {
 
     /** Like {@link #addRecord}. Learners and backfills change within an epoch, whose record is that of the latest map. */
     void addRecordOfMap(ShardMap shardMap, int index) {
+        // Every node saves each map.
+        if (lossCount == 0 && shardMap.getVersion() == latestMapVersion && shardMap.getShards(index).equals(getLatestRecord())) {
+            return;
+        }
         Shard record = shardMap.getShards(index);
-        shardMap.getMembersList().stream()
-                .filter(member -> ShardRecords.isLearner(record, member.getMemberId()))
-                .forEach(member -> sitesByMemberId.put(member.getMemberId(), member.getSite()));
+        for (int learnerId : record.getLearnerIdsList()) {
+            sitesByMemberId.put(learnerId, requireNonNull(ShardRecords.findMemberById(shardMap, learnerId)).getSite());
+        }
         if (shardMap.getVersion() > latestMapVersion) {
             latestMapVersion = shardMap.getVersion();
             updateLostCopies(shardMap, record);
@@ -78,7 +82,7 @@ final class ShardEpochs {
     private void updateLostCopies(ShardMap shardMap, Shard record) {
         Shard previous = getLatestRecord();
         ShardRecords.streamRowSourceIds(previous)
-                .filter(memberId -> ShardRecords.isEvicted(shardMap, memberId))
+                .filter(memberId -> !record.equals(previous) && ShardRecords.isEvicted(shardMap, memberId))
                 .forEach(memberId -> lostCopySites |= SiteSets.of(getSite(memberId)));
         for (int site = 0; site < record.getMemberIdsCount(); site++) {
             // A rolled-back map has a higher version, and an older record.

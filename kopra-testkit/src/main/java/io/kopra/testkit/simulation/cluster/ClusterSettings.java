@@ -93,7 +93,8 @@ public record ClusterSettings(
                 (int) random.drawLogUniform(1, 40),
                 random.drawLogUniform(64 << 10, 16 << 20),
                 random.drawLogUniform(512, 1 << 20),
-                (int) random.drawLogUniform(2 << 10, 256 << 10));
+                (int) random.drawLogUniform(2 << 10, 256 << 10),
+                random.drawElement(List.of(2, 3, Capacity.DEFAULT_RELAY_COUNT, Capacity.DEFAULT_RELAY_COUNT)));
         int maxSegmentBytes = WalFile.BLOCK_BYTES << random.nextInt(2, 6);
         WalSettings wal = new WalSettings(2 * WalFile.BLOCK_BYTES, maxSegmentBytes, 4L * maxSegmentBytes);
         long leaseNanos = lease.toNanos();

@@ -307,7 +307,7 @@ public final class Replica {
     }
 
     public boolean needsRows() {
-        return !hasRows && Placements.isRowSite(placement, site);
+        return !hasRows && (isBackfilling || Placements.isRowSite(placement, site));
     }
 
     /**
@@ -690,8 +690,8 @@ public final class Replica {
         latestPlacement = hasTail() && heapEntries != null
                 ? Placements.internPlacement(getEntry(lastPosition).getState().getPlacement())
                 : placement;
+        isBackfilling = isBackfilling && !hasRows && (Placements.isRowSite(placement, site) || isChangingRowSites());
         mayHavePartialRows = !hasRows && (mayHavePartialRows || needsRows());
-        isBackfilling = isBackfilling && !hasRows && (needsRows() || isChangingRowSites());
         earlierWorkKinds |= workKinds;
         workKinds = computeWorkKinds();
         updateTimerPrefix();

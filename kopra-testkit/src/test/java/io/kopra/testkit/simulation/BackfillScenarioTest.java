@@ -72,8 +72,7 @@ class BackfillScenarioTest {
     void demotedSiteIsNotIntactBeforeItsDemotionIsStable() {
         script.commitWrite(A);
         script.runFor(LEASE_NANOS);
-        Runnable deliverRows = script.dropCopyMessages(
-                sent -> sent.isRowRequest() && sent.sender().getSite() == D);
+        Runnable deliverRows = moves.dropRowRequests();
         moves.setFullSites("a", "b", "d");
 
         moves.rebuildVotes(C);
@@ -82,6 +81,21 @@ class BackfillScenarioTest {
         assertThat(moves.getShard().getBackfillsList()).hasSize(1);
         deliverRows.run();
         moves.auditCluster();
+    }
+
+    /** Otherwise, if the promoted site lost its disk, its admission and this backfill could wait for each other. */
+    @Test
+    void demotedSiteFetchesTheRowsThatItsDemotionStillNeeds() {
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        script.dropCopyMessages(sent -> sent.isRowRequest() && sent.sender().getSite() == D);
+        moves.setFullSites("a", "b", "d");
+
+        moves.rebuildVotes(C);
+        script.runFor(5 * LEASE_NANOS);
+
+        assertThat(script.describeReplica(GROUP_ID, C).getHasRows()).isTrue();
+        assertThat(moves.getShard().getBackfillsList()).isEmpty();
     }
 
     @Test

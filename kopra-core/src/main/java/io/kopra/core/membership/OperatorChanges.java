@@ -124,7 +124,7 @@ final class OperatorChanges {
                 shardMap,
                 other -> other.getSite() == member.getSite()
                         && !retiringMembers.contains(other)
-                        && other.getState() == MemberState.ACTIVE);
+                        && MapPlanner.isOwner(other));
         if (successor == null && MapPlanner.isOwner(member)) {
             throw createRefusal(
                     "Site %s has no other active node to take the shards of %s; add a node first, or replace this one",

@@ -251,7 +251,7 @@ class MapPlannerTest {
     void plannedMovesAreBoundedAndStartOnlyInIntactShards() {
         applyChange(MembershipChange.newBuilder().setDrain("a0"));
         listMembers(2).forEach(member -> downIds.add(member.getMemberId()));
-        planOnce(Map.of());
+        IntStream.range(0, 3).forEach(_ -> planOnce(Map.of()));
         assertThat(joinCount).isZero();
         downIds.clear();
         planOnce(Map.of());
@@ -285,6 +285,19 @@ class MapPlannerTest {
         }
 
         assertThat(countStoredShards(getMember("c1"))).isEqualTo(40);
+    }
+
+    /** A node with two members is replaced by a node with one. */
+    @Test
+    void invitedReplacementMayTakeTheShardsOfASecondMember() {
+        MembershipChange.Builder change = MembershipChange.newBuilder();
+        change.getReplaceBuilder().setNodeName("a0").setNewNodeName("new").setNewAddress("new:1");
+        applyChange(change);
+
+        applyChange(MembershipChange.newBuilder().setDecommission("a1"));
+
+        settleMap();
+        assertThat(listMembers(0)).extracting(Member::getNodeName).containsExactly("new");
     }
 
     @Test

@@ -213,7 +213,6 @@ class SavedCopyScenarioTest {
         assertLostCommitsAreSaved();
     }
 
-    /** As the home, B reads locally unless it has a mark. */
     @ParameterizedTest
     @CsvSource({"ab, 1", "ab, 3", "ba, 3"})
     void rejectedReplicaServesNoCurrentReadWhileItCannotSaveItsRows(String fullSites, int firstCount) {
@@ -226,6 +225,40 @@ class SavedCopyScenarioTest {
 
         long keptHistoryId = forked.commits.get(firstCount - 1).response().getHistoryId();
         assertThat(response).matches(read -> read.hasError() || read.getHistoryId() == keptHistoryId);
+    }
+
+    /** B leads and reads locally. Its ballot is the higher one, so the change lists of A leave no mark. */
+    @Test
+    void rejectedReplicaServesNoLocalReadWhileItSavesItsRows() {
+        forked.commitPlacement(GROUP_ID, B, List.of(B, A));
+        script.runFor(LEASE_NANOS);
+        Runnable heal = forked.forkCluster(() -> commitWrites(A, 5), () -> {
+            commitWrites(B, 1);
+            restartNode(B);
+            commitWrites(B, 1);
+        });
+        Runnable deliverRejections = script.dropMessages(sent -> sent.message().getFork().hasRejection());
+        heal.run();
+        script.runFor(10 * LEASE_NANOS);
+        long keptHistoryId = forked.commits.get(4).response().getHistoryId();
+        // The first reads of a connection lack the clock evidence for a local one.
+        for (int count = 0; count < 10; count++) {
+            var _ = script.submit(B, script.createRead(GROUP_ID));
+            script.runFor(LEASE_NANOS / 10);
+        }
+        assertThat(script.getCounter(B, "local_reads")).isPositive();
+        script.sentMessages.clear();
+        deliverRejections.run();
+        script.runUntil(() -> script.sentMessages.stream()
+                .anyMatch(sent -> sent.senderSite() == A && sent.receiverSite() == B && sent.message().getFork().hasRejection()));
+        Runnable resumeStore = script.getHardware(B).hungStore.addHold();
+        script.runFor(ScriptedCluster.ROUND_TRIP_NANOS);
+
+        ScriptedCluster.PendingResponse read = script.submit(B, script.createRead(GROUP_ID));
+        script.runFor(ScriptedCluster.ROUND_TRIP_NANOS);
+        resumeStore.run();
+
+        assertThat(read.awaitResponse()).matches(response -> response.hasError() || response.getHistoryId() == keptHistoryId);
     }
 
     /** The second side becomes stable only after the rebuild of C, and that notice is the first message that reaches A. */

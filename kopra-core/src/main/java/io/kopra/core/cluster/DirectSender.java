@@ -1,5 +1,6 @@
 package io.kopra.core.cluster;
 
+import io.kopra.core.wire.MapEncoding;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Lane;
@@ -40,7 +41,7 @@ public record DirectSender(NodeRuntime runtime, int memberId) {
     public void sendReport(Frame request, ShardMap shardMap, ProgressReport.Builder report) {
         Frame.Builder frame = createFrame(shardMap);
         if (AttachedMaps.needsMap(request, shardMap)) {
-            frame.setShardMap(shardMap.toByteString());
+            frame.setShardMap(MapEncoding.encodeMap(shardMap));
         }
 
         sendFrame(

@@ -1,5 +1,6 @@
 package io.kopra.core.cluster;
 
+import io.kopra.core.wire.MapEncoding;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
@@ -333,7 +334,7 @@ public final class Messenger {
                 .get()
                 .setShardMapVersion(shardMap.getVersion())
                 .setShardMapBranchId(shardMap.getBranchId())
-                .setShardMap(shardMap.toByteString());
+                .setShardMap(MapEncoding.encodeMap(shardMap));
         runtime.environment().network().sendFrame(address, Lane.CONTROL, frame.build());
     }
 

@@ -1,5 +1,6 @@
 package io.kopra.core.cluster;
 
+import io.kopra.core.wire.MapEncoding;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.proto.Frame;
@@ -62,6 +63,6 @@ final class RecentMaps {
     }
 
     void attachWholeMap(Frame.Builder frame) {
-        frame.setShardMap(encodingsByBaseVersion.computeIfAbsent(0L, _ -> current.toByteString()));
+        frame.setShardMap(encodingsByBaseVersion.computeIfAbsent(0L, _ -> MapEncoding.encodeMap(current)));
     }
 }

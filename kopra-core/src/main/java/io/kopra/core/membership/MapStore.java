@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.wire.MapEncoding;
 import io.kopra.core.wire.Compression;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -42,10 +43,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class MapStore {
     static final ByteString MAP_KEY = ByteString.copyFromUtf8("map");
-
-    /** Precedes a compressed map. Data formats 1 to 6 stored a plain one, which cannot start with a zero byte. */
-    private static final ByteString COMPRESSED_PREFIX = ByteString.copyFromUtf8("\0kopra-map-zstd");
-
     private static final int CALL_TIMEOUT_LEASES = 3;
 
     private final NodeRuntime runtime;
@@ -117,21 +114,13 @@ final class MapStore {
      */
     static ShardMap parseMap(ByteString value, ShardMap current) {
         try {
-            ByteString encoded = value.startsWith(COMPRESSED_PREFIX)
-                    ? Compression.decompressBytes(value.substring(COMPRESSED_PREFIX.size()))
-                    : value;
-            ShardMap stored = MapBranches.migrateMap(ShardMap.parseFrom(encoded));
+            ShardMap stored = MapBranches.migrateMap(ShardMap.parseFrom(MapEncoding.decompressMap(value)));
             return stored.getClusterId().equals(current.getClusterId()) && !MapConflicts.haveConflict(current, stored)
                     ? stored
                     : ShardMap.getDefaultInstance();
         } catch (InvalidProtocolBufferException _) {
             return ShardMap.getDefaultInstance();
         }
-    }
-
-    /** Each voter of the system shard gets the whole row, and most shard records are equal. */
-    static ByteString encodeMap(ShardMap shardMap) {
-        return COMPRESSED_PREFIX.concat(Compression.compressBytes(shardMap.toByteString()));
     }
 
     /** Changes the map on this node's own authority. It saves the result first, so a restart cannot reuse the version. */
@@ -172,7 +161,7 @@ final class MapStore {
                         .setBasePosition(base.getPosition())
                         .setHistoryId(base.getHistoryId())
                         .setWrites(Writes.newBuilder()
-                                .addMutations(Mutations.createPut(MAP_KEY, encodeMap(shardMap)))));
+                                .addMutations(Mutations.createPut(MAP_KEY, MapEncoding.encodeMap(shardMap)))));
     }
 
     private void submitRequest(

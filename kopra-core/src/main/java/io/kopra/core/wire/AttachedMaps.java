@@ -35,7 +35,7 @@ public final class AttachedMaps {
             return null;
         }
         return frame.getShardMapBaseVersion() == 0
-                ? StoredMessages.parseMessage(ShardMap.parser(), frame.getShardMap())
+                ? StoredMessages.parseMessage(ShardMap.parser(), MapEncoding.decompressMap(frame.getShardMap()))
                 : MapDeltas.applyDelta(knownMap, StoredMessages.parseMessage(MapDelta.parser(), frame.getShardMap()));
     }
 }

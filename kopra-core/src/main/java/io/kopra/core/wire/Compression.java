@@ -8,7 +8,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.core.model.InvariantViolationError;
 import java.io.IOException;
 
-/** Compresses bulk transfers as Zstandard frames. Both directions are too slow for the event loop. */
+/** Compresses bulk transfers as Zstandard frames. Both directions are too slow for the event loop, except for a shard map. */
 public final class Compression {
     /** Nodes compress beside live traffic, so speed matters more than size. */
     private static final int LEVEL = 1;

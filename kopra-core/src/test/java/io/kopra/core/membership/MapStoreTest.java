@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.wire.MapEncoding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -18,7 +19,7 @@ class MapStoreTest {
         assertThat(parseVersion(ByteString.copyFromUtf8("hello"))).isZero();
         assertThat(parseVersion(foreignMap.toByteString())).isZero();
         assertThat(parseVersion(CURRENT_MAP.toByteString())).isEqualTo(3);
-        assertThat(parseVersion(MapStore.encodeMap(CURRENT_MAP))).isEqualTo(3);
+        assertThat(parseVersion(MapEncoding.encodeMap(CURRENT_MAP))).isEqualTo(3);
     }
 
     private static long parseVersion(ByteString value) {

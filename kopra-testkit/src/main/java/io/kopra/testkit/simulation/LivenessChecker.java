@@ -149,6 +149,13 @@ final class LivenessChecker {
 
     /** Reads every row of every group at every site, for the safety checks to compare with the model. */
     void auditRows(List<String> groupIds) {
+        for (Machine machine : cluster.getMachines()) {
+            Violation.requireTrue(
+                    machine.sumCounters().getOrDefault("history_conflicts", 0L) == 0 || testbed.checker().hasPermittedLoss(),
+                    "false fork",
+                    "%s has found a fork, although no loss was permitted",
+                    machine);
+        }
         for (int site : cluster.getSettings().topology().listSites()) {
             ReadRequest.Builder read = Ledger.createRead(Consistency.CURRENT)
                     .addQueries(Query.newBuilder().setScan(Scan.getDefaultInstance()))

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.core.wire.ReplicaMessage;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -105,11 +106,13 @@ class ScaleScenarioTest {
             public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
                 receiversBySender.put(sender, receiver);
                 frameSenders.add(sender);
-                if (frame.hasShardMap()) {
-                    mapBytesBySenderAndVersion.add(
-                            List.of(sender, frame.getShardMapVersion()),
-                            frame.getShardMap().size());
-                }
+                int rowBytes = ReplicaMessage.decodeMessages(frame).stream()
+                        .filter(message -> ShardRecords.isSystemGroup(message.groupId()))
+                        .mapToInt(ReplicaMessage::getPayloadBytes)
+                        .sum();
+                mapBytesBySenderAndVersion.add(
+                        List.of(sender, frame.getShardMapVersion()),
+                        frame.getShardMap().size() + rowBytes);
             }
         });
     }

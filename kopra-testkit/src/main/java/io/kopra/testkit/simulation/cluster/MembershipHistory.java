@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.cluster;
 
+import io.kopra.core.wire.MapEncoding;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.CacheBuilder;
@@ -32,7 +33,7 @@ public final class MembershipHistory {
     /** Every node saves each map. A thousand separately parsed copies of each would fill the heap. */
     private static final LoadingCache<ByteString, ShardMap> PARSED_MAPS = CacheBuilder.newBuilder()
             .maximumSize(64)
-            .build(CacheLoader.from(bytes -> StoredMessages.parseMessage(ShardMap.parser(), bytes)));
+            .build(CacheLoader.from(bytes -> StoredMessages.parseMessage(ShardMap.parser(), MapEncoding.decompressMap(bytes))));
 
     private final NavigableMap<Long, ShardMap> mapsByVersion = new TreeMap<>();
     /** The maps from before the last permitted loss in the system shard. */

@@ -1,6 +1,5 @@
 package io.kopra.core.cluster;
 
-import io.kopra.core.wire.MapEncoding;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Lane;
@@ -12,6 +11,7 @@ import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.ProgressReport;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.AttachedMaps;
+import io.kopra.core.wire.MapEncoding;
 import java.util.List;
 
 /**

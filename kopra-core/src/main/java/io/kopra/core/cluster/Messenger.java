@@ -1,6 +1,5 @@
 package io.kopra.core.cluster;
 
-import io.kopra.core.wire.MapEncoding;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.ShardMap;
@@ -17,6 +16,7 @@ import io.kopra.core.wire.AttachedMaps;
 import io.kopra.core.wire.BatchNotice;
 import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.FieldWriter;
+import io.kopra.core.wire.MapEncoding;
 import io.kopra.core.wire.ReplicaMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

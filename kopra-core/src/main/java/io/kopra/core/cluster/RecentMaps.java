@@ -1,10 +1,10 @@
 package io.kopra.core.cluster;
 
-import io.kopra.core.wire.MapEncoding;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.wire.MapDeltas;
+import io.kopra.core.wire.MapEncoding;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;

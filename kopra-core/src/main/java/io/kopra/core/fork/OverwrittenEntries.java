@@ -1,15 +1,9 @@
 package io.kopra.core.fork;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
-import io.kopra.api.proto.Join;
-import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
-import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.HistoryPoints;
 import io.kopra.core.model.ShardRecords;
-import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.SavedCopyRecord;
 import io.kopra.core.replica.LocalVoter;
@@ -24,7 +18,6 @@ import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.core.wire.StableNotice;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /**

@@ -1,6 +1,5 @@
 package io.kopra.core.fork;
 
-import io.kopra.core.runtime.EventCounts;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.Row;
@@ -18,6 +17,7 @@ import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.RowScan;
 import io.kopra.core.replica.StoredEntries;
+import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

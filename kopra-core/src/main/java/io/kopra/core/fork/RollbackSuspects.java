@@ -110,6 +110,7 @@ final class RollbackSuspects {
     }
 
     private long computeWindowEndNanos() {
-        return runtime.getNowNanos() + REPAIR_WINDOW_LEASES * runtime.intervals().leaseNanos();
+        return runtime.getNowNanos()
+                + REPAIR_WINDOW_LEASES * runtime.intervals().leaseNanos();
     }
 }

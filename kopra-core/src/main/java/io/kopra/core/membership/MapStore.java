@@ -1,7 +1,5 @@
 package io.kopra.core.membership;
 
-import io.kopra.core.wire.MapEncoding;
-import io.kopra.core.wire.Compression;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.KopraException;
@@ -32,6 +30,7 @@ import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.wire.MapEncoding;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;

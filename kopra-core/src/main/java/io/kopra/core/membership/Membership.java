@@ -1,7 +1,5 @@
 package io.kopra.core.membership;
 
-import io.kopra.core.membership.copy.HeaderCheckpoints;
-import io.kopra.core.fork.ReplicaSaver;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
@@ -15,8 +13,10 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.fork.ReplicaSaver;
 import io.kopra.core.membership.copy.CopyContext;
 import io.kopra.core.membership.copy.CopySource;
+import io.kopra.core.membership.copy.HeaderCheckpoints;
 import io.kopra.core.membership.copy.Resync;
 import io.kopra.core.membership.copy.ShardCleaner;
 import io.kopra.core.membership.copy.ShardCopier;

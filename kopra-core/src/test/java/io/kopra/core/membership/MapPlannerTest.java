@@ -582,7 +582,9 @@ class MapPlannerTest {
     }
 
     private MemberReport.Builder createDiskReport(Member member) {
-        int shardCount = capacitiesInShards.isEmpty() ? 0 : stallsBackfills ? countShardsWithRows(member) : countStoredShards(member);
+        int shardCount = capacitiesInShards.isEmpty()
+                ? 0
+                : stallsBackfills ? countShardsWithRows(member) : countStoredShards(member);
         int capacity = capacitiesInShards.getOrDefault(member.getNodeName(), shardMap.getShardsCount());
         return MemberReport.newBuilder()
                 .setStoredBytes(shardCount * SHARD_BYTES)

@@ -1,10 +1,10 @@
 package io.kopra.core.membership;
 
-import io.kopra.core.wire.MapEncoding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.wire.MapEncoding;
 import org.junit.jupiter.api.Test;
 
 class MapStoreTest {

@@ -151,7 +151,8 @@ final class LivenessChecker {
     void auditRows(List<String> groupIds) {
         for (Machine machine : cluster.getMachines()) {
             Violation.requireTrue(
-                    machine.sumCounters().getOrDefault("history_conflicts", 0L) == 0 || testbed.checker().hasPermittedLoss(),
+                    machine.sumCounters().getOrDefault("history_conflicts", 0L) == 0
+                            || testbed.checker().hasPermittedLoss(),
                     "false fork",
                     "%s has found a fork, although no loss was permitted",
                     machine);

@@ -1,7 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.core.model.ShardRecords;
-import io.kopra.core.wire.MapDeltas;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
@@ -13,6 +11,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.proto.Frame;
+import io.kopra.core.wire.MapDeltas;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.time.Duration;
@@ -63,7 +62,8 @@ class MapDistributionScenarioTest {
     void deltaIsNotAppliedToAMapThatDiffersInAnOmittedPart() {
         Machine moved = script.getMachine(20);
         Member before = moves.getLatestMap().getMembers(20);
-        setAddress(moved, script.cluster.addMachine(moved.getSite()).createMember().getAddress());
+        setAddress(
+                moved, script.cluster.addMachine(moved.getSite()).createMember().getAddress());
         script.runUntil(() -> getVersion(leaf) == 2);
         List<Frame> frames = new ArrayList<>();
         Runnable heal = script.addRule(transmission -> {
@@ -92,7 +92,8 @@ class MapDistributionScenarioTest {
     @Test
     void nodeThatCanApplyNoDeltaGetsTheWholeMap() {
         script.addRule(transmission -> {
-            if (transmission.getReceiver().equals(leaf) && transmission.getFrame().getShardMapBaseVersion() != 0) {
+            if (transmission.getReceiver().equals(leaf)
+                    && transmission.getFrame().getShardMapBaseVersion() != 0) {
                 transmission.replaceFrame(transmission.getFrame().toBuilder()
                         .clearShardMap()
                         .clearShardMapBaseVersion()
@@ -166,7 +167,8 @@ class MapDistributionScenarioTest {
 
     private void setAddress(Machine machine, String address) {
         commitChange(MembershipChange.newBuilder()
-                .setSetAddress(Member.newBuilder().setNodeName(machine.getName()).setAddress(address)));
+                .setSetAddress(
+                        Member.newBuilder().setNodeName(machine.getName()).setAddress(address)));
     }
 
     private void commitChange(MembershipChange.Builder change) {

@@ -25,10 +25,13 @@ import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.transaction.RowSpace;
 import io.kopra.core.wire.Accept;
+import io.kopra.core.wire.MapEncoding;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
@@ -37,6 +40,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -160,9 +164,12 @@ class MembershipScenarioTest {
         assertThat(script.changeMembership(A, change)).isNull();
         script.sentMessages.clear();
         script.runUntil(() -> script.sentMessages.stream()
-                .anyMatch(sent -> sent.body() instanceof Accept accept
-                        && accept.walRecord().toStringUtf8().contains("b1:1")
-                        && !accept.walRecord().toStringUtf8().contains("a1:1")));
+                .flatMap(sent -> sent.body() instanceof Accept accept ? accept.entries().stream() : Stream.empty())
+                .flatMap(entry ->
+                        StoredMessages.parseMessage(Effects.parser(), entry.getEffects()).getMutationsList().stream())
+                .map(mutation ->
+                        MapEncoding.decompressMap(mutation.getPut().getValue()).toStringUtf8())
+                .anyMatch(value -> value.contains("b1:1") && !value.contains("a1:1")));
         Runnable _ = controller.cutPower();
 
         // Any change first reads the map, which the controller has proposed and no node has adopted.

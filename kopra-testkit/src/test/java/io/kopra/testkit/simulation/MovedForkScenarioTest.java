@@ -77,7 +77,8 @@ class MovedForkScenarioTest {
         script.runFor(3 * LEASE_NANOS);
 
         assertThat(script.sentMessages)
-                .anyMatch(sent -> sent.senderSite() == C && sent.message().getFork().getIsProbe());
+                .anyMatch(sent ->
+                        sent.senderSite() == C && sent.message().getFork().getIsProbe());
         forked.assertLostCommitsAreSaved(GROUP_ID);
     }
 
@@ -99,8 +100,8 @@ class MovedForkScenarioTest {
         for (int attempt = 0; script.changeMembership(B, drain) != null; attempt++) {
             assertThat(attempt).isLessThan(10);
         }
-        script.runUntil(() -> moves.getLatestMap().getShardsList().stream()
-                .noneMatch(shard -> ShardRecords.isKeptBy(shard, A, 1)));
+        script.runUntil(() ->
+                moves.getLatestMap().getShardsList().stream().noneMatch(shard -> ShardRecords.isKeptBy(shard, A, 1)));
     }
 
     private void commitWrites(int site, int writeCount) {

@@ -237,7 +237,8 @@ class SavedCopyScenarioTest {
             restartNode(B);
             commitWrites(B, 1);
         });
-        Runnable deliverRejections = script.dropMessages(sent -> sent.message().getFork().hasRejection());
+        Runnable deliverRejections =
+                script.dropMessages(sent -> sent.message().getFork().hasRejection());
         heal.run();
         script.runFor(10 * LEASE_NANOS);
         long keptHistoryId = forked.commits.get(4).response().getHistoryId();
@@ -250,7 +251,9 @@ class SavedCopyScenarioTest {
         script.sentMessages.clear();
         deliverRejections.run();
         script.runUntil(() -> script.sentMessages.stream()
-                .anyMatch(sent -> sent.senderSite() == A && sent.receiverSite() == B && sent.message().getFork().hasRejection()));
+                .anyMatch(sent -> sent.senderSite() == A
+                        && sent.receiverSite() == B
+                        && sent.message().getFork().hasRejection()));
         Runnable resumeStore = script.getHardware(B).hungStore.addHold();
         script.runFor(ScriptedCluster.ROUND_TRIP_NANOS);
 
@@ -258,7 +261,8 @@ class SavedCopyScenarioTest {
         script.runFor(ScriptedCluster.ROUND_TRIP_NANOS);
         resumeStore.run();
 
-        assertThat(read.awaitResponse()).matches(response -> response.hasError() || response.getHistoryId() == keptHistoryId);
+        assertThat(read.awaitResponse())
+                .matches(response -> response.hasError() || response.getHistoryId() == keptHistoryId);
     }
 
     /** The second side becomes stable only after the rebuild of C, and that notice is the first message that reaches A. */

@@ -1,6 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.core.wire.ReplicaMessage;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -19,6 +18,7 @@ import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Frame;
+import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.time.Duration;

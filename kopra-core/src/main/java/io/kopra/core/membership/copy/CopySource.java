@@ -1,8 +1,5 @@
 package io.kopra.core.membership.copy;
 
-import com.google.common.collect.Maps;
-import java.util.Objects;
-import java.util.Map;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;

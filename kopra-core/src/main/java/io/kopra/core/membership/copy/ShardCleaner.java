@@ -1,9 +1,5 @@
 package io.kopra.core.membership.copy;
 
-import io.kopra.core.proto.CopyReply;
-import io.kopra.core.fork.ReplicaSaver;
-import java.util.function.IntFunction;
-import java.util.TreeMap;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
@@ -11,8 +7,10 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
+import io.kopra.core.fork.ReplicaSaver;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.proto.CopyReply;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.ChangeListKind;
 import io.kopra.core.replica.RecoveredState;
@@ -25,6 +23,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -49,12 +49,17 @@ final class ShardEpochs {
     /** Like {@link #addRecord}. Learners and backfills change within an epoch, whose record is that of the latest map. */
     void addRecordOfMap(ShardMap shardMap, int index) {
         // Every node saves each map.
-        if (lossCount == 0 && shardMap.getVersion() == latestMapVersion && shardMap.getShards(index).equals(getLatestRecord())) {
+        if (lossCount == 0
+                && shardMap.getVersion() == latestMapVersion
+                && shardMap.getShards(index).equals(getLatestRecord())) {
             return;
         }
         Shard record = shardMap.getShards(index);
         for (int learnerId : record.getLearnerIdsList()) {
-            sitesByMemberId.put(learnerId, requireNonNull(ShardRecords.findMemberById(shardMap, learnerId)).getSite());
+            sitesByMemberId.put(
+                    learnerId,
+                    requireNonNull(ShardRecords.findMemberById(shardMap, learnerId))
+                            .getSite());
         }
         if (shardMap.getVersion() > latestMapVersion) {
             latestMapVersion = shardMap.getVersion();

@@ -1,6 +1,5 @@
 package io.kopra.testkit.simulation.cluster;
 
-import io.kopra.core.wire.MapEncoding;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.CacheBuilder;
@@ -18,6 +17,7 @@ import io.kopra.core.proto.MapDelta;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.wire.MapDeltas;
+import io.kopra.core.wire.MapEncoding;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +33,8 @@ public final class MembershipHistory {
     /** Every node saves each map. A thousand separately parsed copies of each would fill the heap. */
     private static final LoadingCache<ByteString, ShardMap> PARSED_MAPS = CacheBuilder.newBuilder()
             .maximumSize(64)
-            .build(CacheLoader.from(bytes -> StoredMessages.parseMessage(ShardMap.parser(), MapEncoding.decompressMap(bytes))));
+            .build(CacheLoader.from(
+                    bytes -> StoredMessages.parseMessage(ShardMap.parser(), MapEncoding.decompressMap(bytes))));
 
     private final NavigableMap<Long, ShardMap> mapsByVersion = new TreeMap<>();
     /** The maps from before the last permitted loss in the system shard. */

@@ -10,6 +10,10 @@ import picocli.CommandLine.Option;
 /** The options of {@code kopra bench}, as a picocli mixin. A program may also assign the fields. */
 public final class BenchOptions {
     private static final int RATE_PER_THREAD = 75_000;
+
+    /** The successor's clients get two fifths of this, which takes about half of one client's thread. */
+    private static final int OUTAGE_RATE_PER_CLIENT = 100_000;
+
     private static final int MEAN_BODY_KIB = 40;
 
     @Option(
@@ -65,8 +69,9 @@ public final class BenchOptions {
             names = "--connections",
             paramLabel = "N",
             description =
-                    "mail, outage, calendar: clients in each site, each with its own connections, a thread and 10 MB of heap. Default: 1.")
-    public int connectionCount = 1;
+                    "mail, outage, calendar: clients in each site, each with its own connections, a thread and 10 MB of heap. Default: 1; outage: one per "
+                            + OUTAGE_RATE_PER_CLIENT + " a second.")
+    public @Nullable Integer connectionCount;
 
     @Option(
             names = "--group-prefix",
@@ -237,7 +242,7 @@ public final class BenchOptions {
         checkRange("--duration", durationSeconds, 0, 1e6);
         checkRange("--warmup", warmupSeconds, 0, 1e6);
         checkRange("--timeout", timeoutSeconds, 1, 3_600);
-        checkRange("--connections", connectionCount, 1, 2_000);
+        checkRange("--connections", getConnectionCount(workload), 1, 2_000);
         checkRange("--threads", getThreadCount(workload), 1, 2_000);
         checkRange("--load-concurrency", getLoadConcurrency(workload), 1, 100_000);
         checkRange("--verify-unwritten", verifiedUnwrittenFraction, 0, 1);
@@ -286,6 +291,15 @@ public final class BenchOptions {
         return threadCount != null
                 ? threadCount
                 : (int) Math.ceil(getRatePerSecond(workload) / generatorCount / RATE_PER_THREAD);
+    }
+
+    public int getConnectionCount(WorkloadKind workload) {
+        if (connectionCount != null) {
+            return connectionCount;
+        }
+        return workload == WorkloadKind.OUTAGE
+                ? (int) Math.ceil(getRatePerSecond(workload) / generatorCount / OUTAGE_RATE_PER_CLIENT)
+                : 1;
     }
 
     public int getLoadConcurrency(WorkloadKind workload) {

@@ -62,7 +62,7 @@ public final class BenchRunner {
                     : RoundTrips.parseList(siteNames, options.roundTrips);
             Recorder recorder = new Recorder(siteNames, options.getTimeout(), options.generatorCount > 1);
             String groupPrefix = chooseGroupPrefix();
-            try (Sites sites = new Sites(config, siteNames, options.getTimeout(), options.connectionCount);
+            try (Sites sites = new Sites(config, siteNames, options.getTimeout(), options.getConnectionCount(kind));
                     Interference interference = options.interference != null && options.generatorIndex == 0
                             ? new Interference(
                                     options.interference,

@@ -28,6 +28,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
     private static final long RECONNECTION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long WATCH_LIMIT_POLL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final String CLOSED_MESSAGE = "The client is closed";
+    private static final String UNSENT_MESSAGE = "The timeout passed before the request was sent";
     private static final Duration PIN_RELEASE_TIMEOUT = Duration.ofMinutes(1);
 
     private final ClientOptions options;
@@ -39,6 +40,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
     private final RerunPermits rerunPermits = new RerunPermits();
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final AtomicLong inFlightBytes = new AtomicLong();
+    private final InFlightLimit inFlightLimit;
     private final AtomicBoolean isClosed = new AtomicBoolean();
 
     // Used only on the event loop.
@@ -48,9 +50,11 @@ final class Dispatcher implements NodeEndpoint.Listener {
     private final Map<NodeEndpoint, NodeWindows> windowsByEndpoint = new HashMap<>();
     private final Set<Operation> delayedOperations = new HashSet<>();
     private long nextShardMapFetchNanos = System.nanoTime();
+    private boolean isLimitTickScheduled;
 
     Dispatcher(ClientConfig config, ClientOptions options) {
         this.options = options;
+        inFlightLimit = new InFlightLimit(options.maxInFlightRequests());
         ChannelFactory channelFactory = new ChannelFactory(config, "kopra-client-" + config.site(), 1);
         channels = channelFactory;
         eventLoop = channelFactory.getEventLoop();
@@ -141,22 +145,45 @@ final class Dispatcher implements NodeEndpoint.Listener {
             return rejectOperation(operation, ErrorCode.UNAVAILABLE, CLOSED_MESSAGE);
         }
         if (operation.deadline.isExpired(System.nanoTime())) {
-            return rejectOperation(operation, ErrorCode.UNAVAILABLE, "The timeout passed before the request was sent");
+            return rejectOperation(operation, ErrorCode.UNAVAILABLE, UNSENT_MESSAGE);
         }
         if (!changeInFlightTotals(operation, 1)) {
             changeInFlightTotals(operation, -1);
+            inFlightLimit.recordFailure();
             return rejectOperation(
                     operation,
                     ErrorCode.OVERLOADED,
                     "The client is at its in-flight limit of %d requests or %d bytes"
-                            .formatted(options.maxInFlightRequests(), options.maxInFlightBytes()));
+                            .formatted(inFlightLimit.getLimit(), options.maxInFlightBytes()));
         }
-        flushScheduler.submitTask(() -> {
-            if (!throttle.tryHoldOperation(operation)) {
-                routeOperation(operation);
-            }
-        });
+        flushScheduler.submitTask(() -> startOperation(operation));
         return operation.completion;
+    }
+
+    private void startOperation(Operation operation) {
+        scheduleLimitTickIfNeeded();
+        if (operation.deadline.isExpired(System.nanoTime())) {
+            operation.retryState.handleUnsentCopy(UNSENT_MESSAGE);
+            finishOperation(operation);
+        } else if (!throttle.tryHoldOperation(operation)) {
+            routeOperation(operation);
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A tick is never cancelled.
+    private void scheduleLimitTickIfNeeded() {
+        if (!isLimitTickScheduled && inFlightLimit.needsTick(inFlightCount.get()) && !isClosed()) {
+            isLimitTickScheduled = true;
+            long startNanos = System.nanoTime();
+            inFlightLimit.startTick();
+            eventLoop.schedule(() -> finishLimitTick(startNanos), InFlightLimit.TICK_NANOS, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void finishLimitTick(long startNanos) {
+        isLimitTickScheduled = false;
+        inFlightLimit.finishTick(System.nanoTime() - startNanos);
+        scheduleLimitTickIfNeeded();
     }
 
     /** Ends every unfinished request. A commit that was already sent ends as unknown. */
@@ -247,7 +274,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
         }
         int requestCount = inFlightCount.addAndGet(sign);
         long byteCount = inFlightBytes.addAndGet((long) sign * operation.byteCount);
-        return requestCount <= options.maxInFlightRequests() && byteCount <= options.maxInFlightBytes();
+        return requestCount <= inFlightLimit.getLimit() && byteCount <= options.maxInFlightBytes();
     }
 
     private void routeOperation(Operation operation) {
@@ -377,6 +404,10 @@ final class Dispatcher implements NodeEndpoint.Listener {
 
     private void finishOperation(Operation operation) {
         changeInFlightTotals(operation, -1);
+        inFlightLimit.countFinishedRequest();
+        if (operation.retryState.getResponse().hasError() && operation.deadline.isExpired(System.nanoTime())) {
+            inFlightLimit.recordFailure();
+        }
         if (operation.isLongPoll
                 && !operation.hasNoUsableEndpoint
                 && operation.retryState.getResponse().getError().getCode() == ErrorCode.POSITION_TOO_OLD) {

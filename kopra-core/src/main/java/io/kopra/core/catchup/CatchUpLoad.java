@@ -12,6 +12,9 @@ final class CatchUpLoad {
     /** While the peers' event loops are below this, they and this node have the capacity to repair groups on demand. */
     private static final int LIGHT_CPU_PERCENT = 50;
 
+    /** Each request can start a repair, which costs several writes. Above this rate at a peer, the stream is faster. */
+    private static final int LIGHT_REQUESTS_PER_SECOND = 2_000;
+
     /** A catch-up raises the busiest peer's event loop to this, and slows down above it. */
     private static final int TARGET_CPU_PERCENT = 85;
 
@@ -71,6 +74,7 @@ final class CatchUpLoad {
                 && streamReports()
                         .allMatch(report -> report.getLoopCpuPercent() > 0
                                 && report.getLoopCpuPercent() < LIGHT_CPU_PERCENT
+                                && report.getRequestsPerSecond() < LIGHT_REQUESTS_PER_SECOND
                                 && LoadMonitor.isFast(report));
     }
 

@@ -178,7 +178,7 @@ public final class LogStream {
         if (load.needsStandby()) {
             standby.startStandby();
         }
-        isBehindSchedule = standby.getShardCount() > 0 && computeFinishedFraction() < computeDueFraction();
+        isBehindSchedule = hasSchedule() && computeFinishedFraction() < computeDueFraction();
     }
 
     private double computeFinishedFraction() {
@@ -192,13 +192,15 @@ public final class LogStream {
                 .count();
     }
 
+    /** The schedule starts slowly, because the peers have the least spare capacity while all shards are on standby. */
     private double computeDueFraction() {
         long leaseNanos = runtime.intervals().leaseNanos();
-        return (double) (runtime.getNowNanos() - startNanos)
+        double elapsedFraction = (double) (runtime.getNowNanos() - startNanos)
                 / Math.clamp(
                         2 * (startNanos - caughtUpNanos),
                         MIN_SCHEDULE_LEASES * leaseNanos,
                         MAX_SCHEDULE_LEASES * leaseNanos);
+        return elapsedFraction * elapsedFraction;
     }
 
     /** See {@link CatchUpLoad#isBehindLiveLanes}. */
@@ -209,6 +211,10 @@ public final class LogStream {
     /** Returns {@link CatchUpLoad#computePressure} at the last tick. */
     double getLoadPressure() {
         return loadPressure;
+    }
+
+    boolean hasSchedule() {
+        return standby.getShardCount() > 0;
     }
 
     boolean isBehindSchedule() {

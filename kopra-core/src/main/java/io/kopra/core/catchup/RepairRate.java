@@ -13,6 +13,9 @@ final class RepairRate {
 
     private static final double MAX_STEP_COST = 1024;
 
+    /** A stream needs no high minimum, since its schedule raises the rate. */
+    private static final double MIN_STREAM_STEP_COST = 4;
+
     private static final double MAX_INCREASE = 0.15;
     private static final double DECREASE_FACTOR = 0.8;
 
@@ -51,6 +54,7 @@ final class RepairRate {
 
     private double stepCost = MIN_STEP_COST;
     private double pressure;
+    private boolean isStreaming;
     private boolean isBehindSchedule;
 
     // Of the current period.
@@ -87,6 +91,10 @@ final class RepairRate {
         this.isBehindSchedule = isBehindSchedule;
     }
 
+    void setStreaming(boolean isStreaming) {
+        this.isStreaming = isStreaming;
+    }
+
     /** Reports the higher of {@link LiveLatency#pollPressure} and {@link CatchUpLoad#computePressure}. */
     void recordPressure(double livePressure) {
         pressure = livePressure;
@@ -113,7 +121,7 @@ final class RepairRate {
         double factor = mustDecrease
                 ? DECREASE_FACTOR
                 : Math.max(DECREASE_FACTOR, 1 + MAX_INCREASE * (isBehindSchedule ? 1 : 1 - pressure));
-        stepCost = Math.clamp(stepCost * factor, MIN_STEP_COST, MAX_STEP_COST);
+        stepCost = Math.clamp(stepCost * factor, isStreaming ? MIN_STREAM_STEP_COST : MIN_STEP_COST, MAX_STEP_COST);
         periodEndNanos = endNanos + periodNanos;
         totalDelayNanos = 0;
         delayCount = 0;

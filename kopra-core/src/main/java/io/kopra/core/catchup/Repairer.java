@@ -213,7 +213,7 @@ public final class Repairer {
                 && !fetch.getIsBackground()
                 && replica.getPromisedBallot().getSite() == site
                 && !Ballots.isSame(replica.getPromisedBallot(), replica.getAcceptedBallot())
-                && replica.getCommitPosition() - fetch.getLogEnd().getPosition() > Placements.MAX_LISTED_ENTRIES;
+                && replica.getCommitPosition() - fetch.getLogEnd().getPosition() > Placements.MAX_ELECTION_ENTRIES;
     }
 
     private boolean isCurrentFullReplica(Replica replica) {
@@ -228,7 +228,7 @@ public final class Repairer {
         LogId mark = replica.getMark();
         Ballot promised = replica.getPromisedBallot();
         return mark != null
-                && mark.getPosition() - replica.getLastPosition() > Placements.MAX_LISTED_ENTRIES
+                && mark.getPosition() - replica.getLastPosition() > Placements.MAX_ELECTION_ENTRIES
                 && promised.getSite() != localVoter.getSite()
                 && SiteSets.contains(
                         voters.getLiveSites() & Placements.getRowSites(replica.getPlacement()), promised.getSite())

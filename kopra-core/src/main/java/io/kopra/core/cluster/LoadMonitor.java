@@ -156,6 +156,11 @@ public final class LoadMonitor {
         return ownReport;
     }
 
+    /** See {@link LoadReport#getIsReadingBacklog}. */
+    public void setReadingBacklog(boolean isReadingBacklog) {
+        ownReport = ownReport.toBuilder().setIsReadingBacklog(isReadingBacklog).build();
+    }
+
     /** Sets the shards that this node reports as shed. */
     public void setShedShards(BitSet shards) {
         ownShedShards = (BitSet) shards.clone();

@@ -343,7 +343,7 @@ public final class LeaseGrantor {
         return voters.selectSites(peer -> !peer.isSuspected() && !hasUnreadLists(peer));
     }
 
-    boolean hasUnreadLists(Peer peer) {
+    private boolean hasUnreadLists(Peer peer) {
         Holder holder = getHolder(peer.getMemberId());
         return holder.cursor < changeLog.getReaderLists().getLastSequence(peer.getMemberId())
                 || holder.backlogCursor < changeLog.getBacklogLists().getLastSequence(peer.getMemberId());

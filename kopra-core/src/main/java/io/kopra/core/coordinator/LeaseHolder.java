@@ -223,6 +223,11 @@ public final class LeaseHolder {
         return hasMajorityGrant(voters) && backlog.countUnprocessedChanges() == 0;
     }
 
+    /** Returns whether more changes are unread than the late votes of a busy cluster cause. */
+    boolean hasLongBacklog() {
+        return backlog.countUnprocessedChanges() > MAX_CHANGES_PER_STEP;
+    }
+
     public boolean hasGrant(Peer peer) {
         return clocks.getLeaseNanos() < getGrantor(peer).usableUntilNanos;
     }

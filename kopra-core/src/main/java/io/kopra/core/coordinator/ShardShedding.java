@@ -121,6 +121,7 @@ public final class ShardShedding {
 
     /** Called once per tick, before the takeovers and the lease requests. */
     public void runTick(boolean isReportDue) {
+        monitor.setReadingBacklog(leases.hasLongBacklog());
         LoadReport own = monitor.finishTick();
         blockTicks <<= 1;
         if (Integer.numberOfTrailingZeros(blockTicks) == RECOVERY_TICKS) {

@@ -96,11 +96,17 @@ public final class Successors {
     int chooseReceiver(ShardRun run, int homeSite, int holderSite) {
         VoterSet voters = run.voters();
         boolean isHolderSaturated = monitor.getReport(voters, holderSite).getIsSaturated();
+        // A receiver substitutes in all shards, so commits would wait for it also where it is on standby.
+        int standbySites = voters.getStandbySites(topology.getShardMap().getShardsCount() - 1);
         int receiverSites = 0;
         int spareSites = 0;
         for (int site = 0; site < voters.getSiteCount(); site++) {
             LoadReport report = monitor.getReport(voters, site);
-            if (site != holderSite && !report.getIsStarting() && report.getShedShardBoundsCount() == 0) {
+            if (site != holderSite
+                    && !SiteSets.contains(standbySites, site)
+                    && !report.getIsStarting()
+                    && !report.getIsReadingBacklog()
+                    && report.getShedShardBoundsCount() == 0) {
                 spareSites |= LoadMonitor.hasSpareCapacity(report) ? SiteSets.of(site) : 0;
                 receiverSites |= isHolderSaturated && isBelowSaturation(report) ? SiteSets.of(site) : 0;
             }

@@ -139,7 +139,7 @@ public final class Takeovers {
         boolean isNeeded = holdsTerm;
         for (Peer peer : topology.getPeers()) {
             isNeeded |= peer.getSite() == site
-                    && (!peer.isResponsive() || peer.isSuspected() || (isActive && grantor.hasUnreadLists(peer)));
+                    && (!peer.isResponsive() || peer.isSuspected() || (isActive && grantor.hasChangeBacklog(peer)));
         }
         if (isNeeded) {
             substitutionEndNanos[site] =

@@ -5,7 +5,10 @@ import io.kopra.core.proto.Placement;
 /** Questions about a group's placement. */
 public final class Placements {
     /** A failed home or successor keeps its role in a group until it lacks so many entries, each of which every voter lists. */
-    public static final int MAX_LISTED_ENTRIES = 4;
+    public static final int MAX_LISTED_ENTRIES = 32;
+
+    /** The replies of an election carry so many missed entries without delaying it. */
+    public static final int MAX_ELECTION_ENTRIES = 4;
 
     /** Enough for a set of sites, since a cluster has at most five. */
     private static final int CODE_FIELD_BITS = 6;

@@ -179,7 +179,7 @@ public final class LeaderChoice {
     private boolean canCatchUpInElection(Replica replica) {
         return findFencingSite(replica) == topology.getSite()
                 && replica.getHighestKnownAccept().getPosition() - replica.getCommitPosition()
-                        <= Placements.MAX_LISTED_ENTRIES;
+                        <= Placements.MAX_ELECTION_ENTRIES;
     }
 
     /** A placement in the tail may never commit, and may name only sites that have no rows yet. */

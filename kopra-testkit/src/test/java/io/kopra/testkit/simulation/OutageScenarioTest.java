@@ -180,12 +180,13 @@ class OutageScenarioTest {
     @Test
     void backlogListsAGroupOnceInEachOutageAfterTheSiteHasLostItsRole() {
         script.addRule(LinkRule.emptyLogPages());
+        long writeCount = Placements.MAX_LISTED_ENTRIES + 6;
         for (int outage = 1; outage <= 2; outage++) {
             script.commitWrite(A);
             script.runFor(LEASE_NANOS);
             Runnable heal = script.isolateSites(B);
             script.runFor(2 * LEASE_NANOS);
-            for (int count = 0; count < 10; count++) {
+            for (int count = 0; count < writeCount; count++) {
                 script.commitWrite(A);
                 script.runFor(LEASE_NANOS);
             }
@@ -194,7 +195,7 @@ class OutageScenarioTest {
             script.runFor(2 * LEASE_NANOS);
             assertThat(script.getCounter(A, "listed_changes") - listedCount)
                     .isEqualTo(Placements.MAX_LISTED_ENTRIES + 1);
-            assertThat(script.getCounter(B, "learned_entries")).isEqualTo(10L * outage);
+            assertThat(script.getCounter(B, "learned_entries")).isEqualTo(writeCount * outage);
         }
     }
 

@@ -18,6 +18,7 @@ import io.kopra.core.proto.CatchUpMessage;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.workload.Action;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -166,6 +167,37 @@ class ReturnScenarioTest {
         deliverPages.run();
         script.auditCluster();
         assertThat(script.getCounter(C, "streamed_groups")).isEqualTo(groupIds.size());
+    }
+
+    @Test
+    void busyClusterWaitsForTheStreamAlthoughItsEventLoopsHaveSpareTime() {
+        script.addRule(transmission -> {
+            Frame.Builder frame = transmission.getFrame().toBuilder();
+            frame.getNodeMessagesBuilderList().stream()
+                    .filter(NodeMessage.Builder::hasLoadReport)
+                    .forEach(message ->
+                            message.getLoadReportBuilder().setLoopCpuPercent(30).setRequestsPerSecond(10_000));
+            transmission.replaceFrame(frame.build());
+        });
+        dropStreamMessages(CatchUpMessage::hasPage);
+        writeDuringOutage(C).run();
+        script.runFor(LEASE_NANOS);
+
+        assertThat(script.getMachine(C).getStatus().getStandbyShardCount()).isEqualTo(SHARD_COUNT);
+    }
+
+    @Test
+    void overloadedNodePassesNoShardToASiteThatIsStillOnStandbyInAnother() {
+        returnWithoutLastShard(C);
+        for (int step = 0; step < 40; step++) {
+            script.getMachine(A)
+                    .runOnNode(node ->
+                            node.recordRequestDelay(Duration.ofMillis(100).toNanos()));
+            script.runFor(LEASE_NANOS / 20);
+        }
+
+        assertThat(script.getMachine(C).getStatus().getStandbyShardCount()).isOne();
+        assertThat(script.listServingSites(script.getMachine(A), A)).containsOnly(D);
     }
 
     @Test

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ReplicaLimit;
+import io.kopra.core.model.Placements;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.time.Duration;
@@ -196,7 +197,7 @@ class SuccessorScenarioTest {
         assertThat(listAcceptReceivers(A)).containsExactlyInAnyOrder(B, D);
         assertThat(listAcceptReceivers(E)).as("without the successor of C").containsExactlyInAnyOrder(A, D);
         assertThat(script.getCounter(A, "fetches")).isZero();
-        IntStream.range(0, 4).forEach(_ -> commitWrite(A, A));
+        IntStream.range(0, Placements.MAX_LISTED_ENTRIES).forEach(_ -> commitWrite(A, A));
         script.runFor(LEASE_NANOS);
         assertThat(listAcceptReceivers(A)).containsExactlyInAnyOrder(B, D, E);
 

@@ -11,6 +11,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.core.model.Placements;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.NodeMessage;
@@ -290,14 +291,15 @@ class TakeoverScenarioTest {
     void failedSiteLosesItsRoleInABusyGroupSoThatItsListsStayShort(int site) {
         Runnable heal = script.isolateSites(site);
         script.runFor(2 * LEASE_NANOS);
-        for (int count = 0; count < 20; count++) {
+        for (int count = 0; count < Placements.MAX_LISTED_ENTRIES + 16; count++) {
             script.commitWrite(B);
             script.runFor(LEASE_NANOS);
         }
         long listedCount = script.getCounter(B, "listed_changes");
         heal.run();
         script.runFor(3 * LEASE_NANOS);
-        assertThat(script.getCounter(B, "listed_changes") - listedCount).isBetween(1L, 10L);
+        assertThat(script.getCounter(B, "listed_changes") - listedCount)
+                .isBetween(1L, Placements.MAX_LISTED_ENTRIES + 6L);
 
         script.commitWrite(A);
         assertThat(script.testbed.checker().getChosenPlacement(GROUP_ID).getSuccessorSites())

@@ -159,6 +159,7 @@ final class NodeInstance {
         }
         storage.startErasures(onStored -> reactor.submitEvent(Priority.CONTROL, () -> node.storeAllGroups(onStored)));
         procedures.startCleanup();
+        reactor.setUrgentSyncCheck(node::hasUrgentSync);
         reactor.start(this::finishIteration);
     }
 

@@ -12,7 +12,7 @@ public final class FlushPacer {
     /** Random arrivals often leave one delay without a batch, and seldom this many in a row. */
     static final int MIN_EMPTY_DELAYS = 4;
 
-    private final long intervalNanos;
+    private long intervalNanos;
 
     /** The time at which the bucket is full again. */
     private long refilledNanos;
@@ -22,6 +22,15 @@ public final class FlushPacer {
     public FlushPacer(long intervalNanos, long nowNanos) {
         this.intervalNanos = intervalNanos;
         refilledNanos = nowNanos;
+    }
+
+    /** Changes the interval, and keeps the number of tokens at {@code nowNanos}. The old and the new interval must be positive, or equal. */
+    public void setInterval(long newIntervalNanos, long nowNanos) {
+        if (newIntervalNanos != intervalNanos) {
+            refilledNanos = nowNanos
+                    + (long) (Math.max(refilledNanos - nowNanos, 0) * ((double) newIntervalNanos / intervalNanos));
+            intervalNanos = newIntervalNanos;
+        }
     }
 
     /** Takes a token for a flush at {@code nowNanos}, and returns the earliest time of the next. */

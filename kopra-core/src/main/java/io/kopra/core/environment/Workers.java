@@ -27,6 +27,11 @@ public interface Workers {
         submitJob(job, onResult);
     }
 
+    /** Like {@link #submitInlineableJob}, for a job whose result goes only to a client. It may wait until the iteration's frames are sent. */
+    default <T> void submitDeferrableJob(Supplier<T> job, Consumer<T> onResult) {
+        submitJob(job, onResult);
+    }
+
     /** Returns what to add to the CPU time of the event loop's thread, to get that of the loop itself without any jobs. */
     default long getLoopCpuOffsetNanos() {
         return 0;

@@ -289,6 +289,11 @@ public final class Node implements CallHandler {
         return Math.min(dueNanos, runtime.timers().getNextDeadlineNanos());
     }
 
+    /** Returns whether a remote leader waits for a running WAL sync. The host should then end an iteration as soon as that has finished. */
+    public boolean hasUrgentSync() {
+        return batches.hasUrgentSync();
+    }
+
     /** Returns the cached shard map, or null if the node is empty. */
     public @Nullable ShardMap getShardMap() {
         return running != null ? running.getShardMap() : startupCheck == null ? null : startupCheck.getShardMap();

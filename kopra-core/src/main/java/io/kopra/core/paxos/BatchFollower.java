@@ -58,6 +58,7 @@ public final class BatchFollower {
     private final BatchWriter batches;
     private final ReplicaCache replicas;
     private final VoteSender votes;
+    private final VoteScheduler voteScheduler;
     private final Retention retention;
 
     /** By id, oldest first. */
@@ -77,6 +78,7 @@ public final class BatchFollower {
         this.batches = batches;
         this.replicas = replicas;
         this.votes = votes;
+        voteScheduler = new VoteScheduler(batches, localVoter.getSite(), runtime.intervals());
         this.retention = retention;
     }
 
@@ -95,7 +97,7 @@ public final class BatchFollower {
         batch.proposals.addProposal(accept.batchIndex(), replica);
         if (batch.vote == null || batch.vote.walSequence != batches.getOpenSequence()) {
             batch.vote = new PendingVote(batch.proposals);
-            batches.runAfterSync(batch.vote);
+            voteScheduler.scheduleVote(batch.proposals, batch.vote);
         }
         batch.vote.indexes |= 1L << accept.batchIndex();
         return true;

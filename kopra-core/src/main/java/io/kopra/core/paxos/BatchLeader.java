@@ -89,6 +89,7 @@ public final class BatchLeader {
     private final ReplicaCache replicas;
     private final ClusterClocks clocks;
     private final VoteSender votes;
+    private final VoteScheduler voteScheduler;
     private final Retention retention;
     private final WriteWindow window;
     private final WitnessSkipping skipping;
@@ -102,6 +103,8 @@ public final class BatchLeader {
     private final List<SentBatch> fillingBatches = new ArrayList<>();
 
     private long fillingSequence;
+    /** No proposal joins {@link #fillingBatches} later, because the delays of a batch count from its first proposal. */
+    private long fillingEndNanos;
 
     /** Starts at a random value, so that no two processes use the same id. */
     BatchLeader(
@@ -122,6 +125,7 @@ public final class BatchLeader {
         this.replicas = replicas;
         this.clocks = clocks;
         this.votes = votes;
+        voteScheduler = new VoteScheduler(batches, localVoter.getSite(), runtime.intervals());
         this.retention = retention;
         this.window = window;
         this.skipping = skipping;
@@ -152,8 +156,10 @@ public final class BatchLeader {
     }
 
     private @Nullable SentBatch findFillingBatch(Recipients recipients) {
-        if (fillingSequence != batches.getOpenSequence()) {
+        long nowNanos = runtime.getNowNanos();
+        if (fillingSequence != batches.getOpenSequence() || nowNanos > fillingEndNanos) {
             fillingSequence = batches.getOpenSequence();
+            fillingEndNanos = nowNanos + runtime.intervals().getStepNanos() / 2;
             fillingBatches.clear();
         }
         for (SentBatch batch : fillingBatches) {
@@ -175,10 +181,12 @@ public final class BatchLeader {
         sentBatches.put(proposals.id, batch);
         fillingBatches.add(batch);
         runtime.countEvent(EventCounts.Event.PROPOSAL_BATCHES);
-        batches.runAfterSync(() -> recordVote(
-                batch,
-                localVoter.getSite(),
-                votes.createBatchVote(proposals, -1L >>> (Long.SIZE - batch.proposalCount))));
+        voteScheduler.scheduleVote(
+                proposals,
+                () -> recordVote(
+                        batch,
+                        localVoter.getSite(),
+                        votes.createBatchVote(proposals, -1L >>> (Long.SIZE - batch.proposalCount))));
         long delayNanos = skipping.computeHedgeDelayNanos(
                 recipients.voters(), ~recipients.sites().skippedSites(), recipients.standbySites());
         runtime.timers().scheduleAt(proposals.startNanos + delayNanos, () -> handleOverdueVotes(batch));

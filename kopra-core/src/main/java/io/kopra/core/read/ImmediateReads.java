@@ -146,7 +146,7 @@ final class ImmediateReads {
         }
         runningJobCount++;
         CachedRows jobRows = Objects.requireNonNullElseGet(spareCachedRows.poll(), CachedRows::new);
-        runtime.environment().workers().submitInlineableJob(() -> runJob(confirmed, snapshot, jobRows), responses -> {
+        runtime.environment().workers().submitDeferrableJob(() -> runJob(confirmed, snapshot, jobRows), responses -> {
             runningJobCount--;
             spareCachedRows.push(jobRows);
             finishReads(confirmed, responses, receiver);

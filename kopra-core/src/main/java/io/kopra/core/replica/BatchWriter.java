@@ -64,6 +64,7 @@ public final class BatchWriter {
     private long syncedSequence;
     private long writtenSequence;
     private long syncedVoteSequence;
+    private long urgentSequence;
     private long expiredSequence;
     private long redoSequence;
     private long agedSequence;
@@ -282,6 +283,23 @@ public final class BatchWriter {
     public void runAfterSync(Runnable action) {
         syncActions.add(action);
         dueNanos = 0;
+    }
+
+    /** Like {@link #runAfterSync}, for an action that should not wait for the next iteration of a paced event loop. */
+    public void runAfterUrgentSync(Runnable action) {
+        runAfterSync(action);
+        urgentSequence = openSequence;
+    }
+
+    /** Returns whether an action of {@link #runAfterUrgentSync} has yet to run. */
+    public boolean hasUrgentSync() {
+        return urgentSequence > syncedSequence;
+    }
+
+    /** Runs {@code action} once everything added so far is durable, and starts the sync within {@code delayNanos}. */
+    public void runAfterDelayedSync(long delayNanos, Runnable action) {
+        syncActions.add(action);
+        dueNanos = Math.min(dueNanos, runtime.getNowNanos() + delayNanos);
     }
 
     /** Runs {@code action} once everything added so far is durable, and lets the batch linger. */

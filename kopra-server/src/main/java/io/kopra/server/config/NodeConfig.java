@@ -67,7 +67,7 @@ public record NodeConfig(
      * The node's timing and its use of leases.
      *
      * @param trustsLocalClocks a client on the node's machine counts as a second clock, although both can stop together
-     * @param iterationInterval the time between event loop iterations under load
+     * @param iterationInterval the longest time between event loop iterations under load
      */
     public record ProtocolConfig(
             Timing timing, ReadPolicy readPolicy, boolean trustsLocalClocks, Duration iterationInterval) {}
@@ -128,9 +128,7 @@ public record NodeConfig(
         private Timing timing = Timing.DEFAULT;
         private ReadPolicy readPolicy = ReadPolicy.ADAPTIVE;
         private boolean trustsLocalClocks;
-        /** A flush's fixed cost is a larger share of a smaller machine (journal/write-tail.md). */
-        private Duration iterationInterval = Duration.ofNanos(
-                Math.clamp(6_000_000 / Runtime.getRuntime().availableProcessors(), 1_000_000, 2_000_000));
+        private Duration iterationInterval = Duration.ofMillis(3);
 
         private Builder(String nodeName, String address, Path dataDirectory) {
             this.nodeName = nodeName;

@@ -71,7 +71,7 @@ public final class PeerNetwork implements Network {
         PeerLink link = getLink(address, lane);
         link.queueFrame(frame);
         if (unflushedLinks.isEmpty()) {
-            reactor.runAfterIteration(this::flushLinks);
+            reactor.runAtPeerFlush(this::flushLinks);
         }
         unflushedLinks.add(link);
     }

@@ -5,7 +5,9 @@ import java.time.Duration;
 /** Decides whether the event loop runs jobs itself. That saves CPU, but lengthens its iterations. */
 final class InlinePolicy {
     /** Of the interval, for the mean iteration with its jobs. */
-    private static final double MAX_BUSY_FRACTION = 0.75;
+    private static final double MAX_BUSY_FRACTION = 0.5;
+    /** A busy loop still runs this many, which takes less time than waiting for a worker. */
+    private static final int MAX_JOBS_WHILE_BUSY = 8;
 
     private static final int SMOOTHING_ITERATIONS = 64;
     private static final long SLOW_JOB_NANOS = 2 * WorkerPool.BLOCKED_NANOS;
@@ -20,26 +22,26 @@ final class InlinePolicy {
 
     private final long intervalNanos;
     private long meanWorkNanos;
-    private long workerNanos;
+
     private volatile long backoffEndNanos;
 
     InlinePolicy(long intervalNanos) {
         this.intervalNanos = intervalNanos;
     }
 
-    boolean canRunJobs(long nowNanos) {
-        return meanWorkNanos < MAX_BUSY_FRACTION * intervalNanos && nowNanos >= backoffEndNanos;
+    /** Returns whether the loop should run {@code jobCount} waiting jobs itself. */
+    boolean canRunJobs(int jobCount, long nowNanos) {
+        return (meanWorkNanos < MAX_BUSY_FRACTION * intervalNanos || jobCount <= MAX_JOBS_WHILE_BUSY)
+                && nowNanos >= backoffEndNanos;
     }
 
     /** {@code busyNanos} includes the inline jobs, and no wait for workers. */
     void recordIteration(long busyNanos) {
-        meanWorkNanos += (Math.min(busyNanos + workerNanos, 2 * intervalNanos) - meanWorkNanos) / SMOOTHING_ITERATIONS;
-        workerNanos = 0;
+        meanWorkNanos += (Math.min(busyNanos, 2 * intervalNanos) - meanWorkNanos) / SMOOTHING_ITERATIONS;
     }
 
-    /** Counts an inlineable job that a worker has run. */
-    void recordWorkerJob(long durationNanos) {
-        workerNanos += durationNanos;
+    long getMeanWorkNanos() {
+        return meanWorkNanos;
     }
 
     /** A thread that has lost the loop calls this too. */

@@ -18,6 +18,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -25,7 +26,7 @@ import java.util.function.LongSupplier;
 /**
  * The event loop: one thread that reads the sockets of peers and clients, runs the protocol, and writes its output. An
  * iteration polls the sockets, runs the events by {@link Priority}, and flushes once. While {@link FlushPacer} delays the
- * next iteration, nothing wakes the thread (journal/reactor.md).
+ * next iteration, only an urgent WAL sync wakes the thread (journal/reactor.md, journal/iteration-timing.md).
  */
 public final class Reactor {
     /** After this time, an iteration takes only one event from each remaining queue, so that control events get a turn. */
@@ -40,6 +41,10 @@ public final class Reactor {
     /** The loop counts as loaded for this long after the pacer has delayed it. */
     private static final long LOADED_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** The interval is this multiple of the mean iteration, within its limits. So cheap iterations are not delayed much. */
+    private static final int INTERVAL_WORK_FACTOR = 4;
+    /** The longest interval, divided by the shortest. */
+    private static final int INTERVAL_RANGE_FACTOR = 3;
     /** Netty lets the owner be set only once. It uses the field only in {@code inEventLoop}. */
     private static final Field OWNING_THREAD = findOwningThreadField();
 
@@ -50,7 +55,8 @@ public final class Reactor {
             .toList();
     private final long[] inputBytes = new long[queues.size()];
     private final Queue<Runnable> flushTasks = new ArrayDeque<>();
-    private final long intervalNanos;
+    private final Queue<Runnable> peerFlushTasks = new ArrayDeque<>();
+    private final long maxIntervalNanos;
     private final FlushPacer pacer;
     private final Consumer<Throwable> failureHandler;
     private final WorkerPool workers;
@@ -62,6 +68,9 @@ public final class Reactor {
     private final ManualIoEventLoop eventLoop;
 
     private LongSupplier finishIteration = () -> Long.MAX_VALUE;
+    private BooleanSupplier hasUrgentSync = () -> false;
+    /** The time of the protocol's next due work. */
+    private long dueNanos;
 
     /** The previous iteration emptied its queues. */
     private boolean isKeepingUp;
@@ -74,6 +83,7 @@ public final class Reactor {
     private boolean hasUnflushedEvent;
 
     private volatile boolean isAwaitingJobs;
+    private volatile boolean isAwaitingSync;
     private volatile boolean isStopped;
     private volatile long iterationCount;
     private volatile long delayCount;
@@ -81,16 +91,16 @@ public final class Reactor {
     private volatile long busyNanos;
 
     /**
-     * @param iterationInterval the time between iterations under load; zero turns pacing off
+     * @param iterationInterval the longest time between iterations under load; zero turns pacing off
      * @param failureHandler receives whatever an event or a job throws. The loop runs nothing after that.
      */
     public Reactor(Duration iterationInterval, Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
-        intervalNanos = iterationInterval.toNanos();
-        pacer = new FlushPacer(intervalNanos, getNanos());
+        maxIntervalNanos = iterationInterval.toNanos();
+        pacer = new FlushPacer(maxIntervalNanos, getNanos());
         Thread.UncaughtExceptionHandler exceptionHandler = (_, failure) -> reportFailure(failure);
         watchdog = new LoopWatchdog(this::runThread, exceptionHandler);
-        inlinePolicy = new InlinePolicy(intervalNanos);
+        inlinePolicy = new InlinePolicy(maxIntervalNanos);
         workers = new WorkerPool(this::signalJobsFinished, watchdog::getCpuOffsetNanos, exceptionHandler);
         eventLoop = new ManualIoEventLoop(watchdog.getLoopThread(), EpollIoHandler.newFactory()) {
             // Netty calls this again after it has enabled wake-ups, so no event is missed.
@@ -105,6 +115,11 @@ public final class Reactor {
     public void start(LongSupplier finishIteration) {
         this.finishIteration = finishIteration;
         watchdog.getLoopThread().start();
+    }
+
+    /** While {@code hasUrgentSync} is true, {@link Priority#STORAGE} events and their output do not wait for the next paced iteration. */
+    public void setUrgentSyncCheck(BooleanSupplier hasUrgentSync) {
+        this.hasUrgentSync = hasUrgentSync;
     }
 
     /** Releases the file descriptors of a reactor that will not be started. Only its own thread can close them. */
@@ -129,6 +144,9 @@ public final class Reactor {
     /** Queues {@code event}, from any thread. The caller enforces the bound that {@code priority} names. */
     public void submitEvent(Priority priority, Runnable event) {
         getQueue(priority).add(event);
+        if (isAwaitingSync && priority == Priority.STORAGE) {
+            LockSupport.unpark(watchdog.getLoopThread());
+        }
         eventLoop.wakeup();
     }
 
@@ -163,6 +181,11 @@ public final class Reactor {
     /** Runs {@code task} in the flush that ends this iteration. Called on the loop. */
     public void runAfterIteration(Runnable task) {
         flushTasks.add(task);
+    }
+
+    /** Like {@link #runAfterIteration}, for output to peers. That precedes the deferrable jobs, since a write passes several loops. */
+    public void runAtPeerFlush(Runnable task) {
+        peerFlushTasks.add(task);
     }
 
     public long getIterationCount() {
@@ -276,20 +299,25 @@ public final class Reactor {
         boolean wasDelayed = false;
         while (true) {
             long startNanos = getNanos();
+            long intervalNanos = Math.clamp(
+                    INTERVAL_WORK_FACTOR * inlinePolicy.getMeanWorkNanos(),
+                    Math.ceilDiv(maxIntervalNanos, INTERVAL_RANGE_FACTOR),
+                    maxIntervalNanos);
+            pacer.setInterval(intervalNanos, startNanos);
             workers.startRound();
+            if (canRunAllJobsInline(startNanos)) {
+                workers.holdDeferrableJobs();
+            }
             jobWaitNanos = 0;
-            int eventCount = runEvents(startNanos);
+            int eventCount = runEvents(startNanos, intervalNanos);
+            flushToPeers();
+            if (workers.releaseDeferrableJobs()) {
+                eventCount += finishJobs(startNanos, intervalNanos);
+                flushToPeers();
+            }
+            runTasks(flushTasks);
             if (isStopped) {
                 return;
-            }
-            hasUnflushedEvent = false;
-            long dueNanos = finishIteration.getAsLong();
-            if (isStopped) {
-                return;
-            }
-            dispatchUnlessInline();
-            for (Runnable task; (task = flushTasks.poll()) != null; ) {
-                task.run();
             }
             iterationCount = Math.incrementExact(iterationCount);
             runInlineJobs(startNanos + intervalNanos);
@@ -298,7 +326,22 @@ public final class Reactor {
                 pacer.recordDelay(eventCount);
             }
             wasDelayed = delayUntil(pacer.recordFlush(startNanos));
-            pollUntilWork(dueNanos);
+            pollUntilWork();
+        }
+    }
+
+    private void flushToPeers() {
+        if (!isStopped) {
+            hasUnflushedEvent = false;
+            dueNanos = finishIteration.getAsLong();
+            dispatchUnlessInline();
+            runTasks(peerFlushTasks);
+        }
+    }
+
+    private void runTasks(Queue<Runnable> tasks) {
+        for (Runnable task; !isStopped && (task = tasks.poll()) != null; ) {
+            task.run();
         }
     }
 
@@ -309,13 +352,17 @@ public final class Reactor {
     }
 
     /** At light load, the watchdog would cost more wake-ups than a worker. */
-    private boolean canRunJobsInline(long nowNanos) {
-        return nowNanos - lastDelayNanos < LOADED_NANOS && inlinePolicy.canRunJobs(nowNanos) && !isStopped;
+    private boolean canRunJobsInline(int jobCount, long nowNanos) {
+        return nowNanos - lastDelayNanos < LOADED_NANOS && inlinePolicy.canRunJobs(jobCount, nowNanos) && !isStopped;
+    }
+
+    private boolean canRunAllJobsInline(long nowNanos) {
+        return canRunJobsInline(Integer.MAX_VALUE, nowNanos);
     }
 
     private void dispatchUnlessInline() {
         long nowNanos = getNanos();
-        if (!canRunJobsInline(nowNanos)) {
+        if (!canRunAllJobsInline(nowNanos)) {
             workers.dispatchJobs(nowNanos);
         }
     }
@@ -323,7 +370,9 @@ public final class Reactor {
     /** Runs inlineable jobs until {@code deadlineNanos} if the loop has time for them, and passes all other jobs to workers. */
     private void runInlineJobs(long deadlineNanos) {
         long nowNanos = getNanos();
-        while (workers.hasInlineableJobs() && nowNanos < deadlineNanos && canRunJobsInline(nowNanos)) {
+        while (workers.countInlineableJobs() > 0
+                && nowNanos < deadlineNanos
+                && canRunJobsInline(workers.countInlineableJobs(), nowNanos)) {
             Runnable job = workers.takeInlineableJob();
             long startNanos = nowNanos;
             inlineJobCount++;
@@ -339,14 +388,14 @@ public final class Reactor {
     }
 
     /** Runs events and the callbacks of jobs, so that as many as possible take part in this iteration's flush. */
-    private int runEvents(long startNanos) {
+    private int runEvents(long startNanos, long intervalNanos) {
         long deadlineNanos = startNanos + MAX_EVENT_NANOS;
-        long jobDeadlineNanos = startNanos + intervalNanos / 2;
+
         int eventCount = runQueue(getQueue(Priority.CONTROL), deadlineNanos);
         runJobCallbacks();
         if (isKeepingUp) {
             // Every queue will be served, so the workers can run the jobs of these requests beside the other events.
-            eventCount += runQueue(getQueue(Priority.CLIENT), jobDeadlineNanos);
+            eventCount += runQueue(getQueue(Priority.CLIENT), startNanos + intervalNanos / 2);
             dispatchUnlessInline();
         }
         eventCount += runQueue(getQueue(Priority.STORAGE), deadlineNanos);
@@ -354,14 +403,21 @@ public final class Reactor {
         eventCount += runClientEvents(deadlineNanos);
         eventCount += runQueue(getQueue(Priority.BULK), deadlineNanos);
         isKeepingUp = getNanos() < deadlineNanos;
+        return eventCount + finishJobs(startNanos, intervalNanos);
+    }
+
+    /** Runs or awaits the jobs of the iteration that began at {@code startNanos}. Returns the number of storage events that followed. */
+    private int finishJobs(long startNanos, long intervalNanos) {
         long inlineDeadlineNanos = startNanos + 2 * intervalNanos;
         do {
             runInlineJobs(inlineDeadlineNanos);
             runJobCallbacks();
-        } while (workers.hasInlineableJobs() && getNanos() < inlineDeadlineNanos);
-        awaitJobs(jobDeadlineNanos);
+        } while (workers.countInlineableJobs() > 0 && getNanos() < inlineDeadlineNanos);
+        // A short wait is better than a whole interval for the results, unless the loop is behind.
+        awaitJobs(
+                Math.clamp(getNanos() + intervalNanos / 8, startNanos + intervalNanos / 2, startNanos + intervalNanos));
         // Under load, the sync that the previous flush started ends at about this time.
-        return eventCount + runQueue(getQueue(Priority.STORAGE), deadlineNanos);
+        return runQueue(getQueue(Priority.STORAGE), startNanos + MAX_EVENT_NANOS);
     }
 
     /**
@@ -426,15 +482,23 @@ public final class Reactor {
         lastDelayNanos = endNanos;
         // A procedure may have interrupted this thread, which would turn parking into spinning.
         boolean _ = Thread.interrupted();
-        for (long remainingNanos; !isStopped && (remainingNanos = endNanos - getNanos()) > 0; ) {
-            LockSupport.parkNanos(this, remainingNanos);
+        for (long nowNanos; !isStopped && (nowNanos = getNanos()) < endNanos; ) {
+            isAwaitingSync = hasUrgentSync.getAsBoolean();
+            if (isAwaitingSync && runQueue(getQueue(Priority.STORAGE), endNanos) > 0) {
+                flushToPeers();
+                runTasks(flushTasks);
+                busyNanos = getBusyNanos() + getNanos() - nowNanos;
+            } else {
+                LockSupport.parkNanos(this, endNanos - nowNanos);
+            }
         }
+        isAwaitingSync = false;
         wakeupDelays.recordDelay(getNanos() - endNanos);
         return true;
     }
 
     /** Reads the sockets at least once, and then until there is an event or {@code dueNanos} has come. */
-    private void pollUntilWork(long dueNanos) {
+    private void pollUntilWork() {
         do {
             long nowNanos = getNanos();
             boolean hasQueuedJobs = workers.dispatchJobs(nowNanos);
@@ -452,7 +516,11 @@ public final class Reactor {
                 return true;
             }
         }
-        return isStopped || hasUnflushedEvent || workers.hasCallbacks() || !flushTasks.isEmpty();
+        return isStopped
+                || hasUnflushedEvent
+                || workers.hasCallbacks()
+                || !flushTasks.isEmpty()
+                || !peerFlushTasks.isEmpty();
     }
 
     private void signalJobsFinished() {

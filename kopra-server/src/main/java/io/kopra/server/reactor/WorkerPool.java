@@ -43,6 +43,7 @@ final class WorkerPool implements Workers {
     private final Queue<Job<?>> queuedJobs = new ConcurrentLinkedQueue<>();
     private final Queue<Job<?>> finishedJobs = new ConcurrentLinkedQueue<>();
     private final Queue<Job<?>> inlineableJobs = new ArrayDeque<>();
+    private final Queue<Job<?>> deferrableJobs = new ArrayDeque<>();
     private final AtomicInteger queuedJobCount = new AtomicInteger();
     private final List<Worker> workers = new CopyOnWriteArrayList<>();
     private final Runnable onQueueDrained;
@@ -53,7 +54,9 @@ final class WorkerPool implements Workers {
     private long meanJobNanos;
     private int round;
     private int roundJobCount;
-    private long inlineableWorkerNanos;
+    private int roundDeferrableCount;
+    private boolean isHoldingJobs;
+    private boolean areDeferrableJobsDue;
 
     WorkerPool(
             Runnable onQueueDrained,
@@ -77,12 +80,39 @@ final class WorkerPool implements Workers {
     }
 
     @Override
+    public <T> void submitDeferrableJob(Supplier<T> job, Consumer<T> onResult) {
+        Job<T> deferrableJob = new Job<>(job, onResult, round);
+        deferrableJob.isDeferrable = true;
+        roundDeferrableCount++;
+        deferrableJobs.add(deferrableJob);
+    }
+
+    /** Keeps the deferrable jobs from the workers until {@link #releaseDeferrableJobs}. */
+    void holdDeferrableJobs() {
+        isHoldingJobs = true;
+    }
+
+    /** Treats the deferrable jobs like inlineable ones for the rest of the round, and returns whether any is unfinished. */
+    boolean releaseDeferrableJobs() {
+        isHoldingJobs = false;
+        areDeferrableJobsDue = true;
+        moveDeferrableJobs();
+        return roundDeferrableCount > 0;
+    }
+
+    private void moveDeferrableJobs() {
+        for (Job<?> job; !isHoldingJobs && (job = deferrableJobs.poll()) != null; ) {
+            inlineableJobs.add(job);
+        }
+    }
+
+    @Override
     public long getLoopCpuOffsetNanos() {
         return loopCpuOffsetNanos.getAsLong();
     }
 
-    boolean hasInlineableJobs() {
-        return !inlineableJobs.isEmpty();
+    int countInlineableJobs() {
+        return inlineableJobs.size();
     }
 
     /** Takes a job that {@link #dispatchJobs} would pass to a worker. The result uses no state of the loop, and throws nothing. */
@@ -96,13 +126,6 @@ final class WorkerPool implements Workers {
                 reportFailure(Thread.currentThread(), failure);
             }
         };
-    }
-
-    /** Returns the time that workers have spent on inlineable jobs since the previous call. */
-    long takeInlineableWorkerNanos() {
-        long workerNanos = inlineableWorkerNanos;
-        inlineableWorkerNanos = 0;
-        return workerNanos;
     }
 
     private void queueJob(Job<?> job) {
@@ -127,11 +150,13 @@ final class WorkerPool implements Workers {
     void startRound() {
         round++;
         roundJobCount = 0;
+        roundDeferrableCount = 0;
+        areDeferrableJobsDue = false;
     }
 
     /** Returns whether a job that was submitted since {@link #startRound} has yet to be polled. */
     boolean hasJobsInRound() {
-        return roundJobCount > 0;
+        return roundJobCount > 0 || (areDeferrableJobsDue && roundDeferrableCount > 0);
     }
 
     boolean hasCallbacks() {
@@ -144,18 +169,22 @@ final class WorkerPool implements Workers {
         Job<?> job = finishedJobs.poll();
         if (job != null && job.durationNanos > 0) {
             meanJobNanos += (Math.min(job.durationNanos, BLOCKED_NANOS) - meanJobNanos) / 64;
-            inlineableWorkerNanos += job.isInlineable ? job.durationNanos : 0;
         }
         if (job != null && job.round == round) {
-            roundJobCount--;
+            if (job.isDeferrable) {
+                roundDeferrableCount--;
+            } else {
+                roundJobCount--;
+            }
         }
         return job;
     }
 
     /** Wakes the workers that the queue needs. Returns whether jobs were queued; if so, it must be called again soon. */
     boolean dispatchJobs(long nowNanos) {
+        moveDeferrableJobs();
         for (Job<?> job; (job = inlineableJobs.poll()) != null; ) {
-            job.isInlineable = true;
+
             queueJob(job);
         }
         int jobCount = queuedJobCount.get();
@@ -232,7 +261,7 @@ final class WorkerPool implements Workers {
         /** Zero for a job that ran on the event loop. */
         private long durationNanos;
 
-        private boolean isInlineable;
+        private boolean isDeferrable;
 
         @SuppressWarnings("NullAway.Init") // Set before the job is published to the loop.
         private T result;

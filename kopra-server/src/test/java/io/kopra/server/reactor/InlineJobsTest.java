@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
@@ -85,17 +87,38 @@ class InlineJobsTest {
     }
 
     @Test
+    void deferrableJobRunsBetweenTheFlushesToPeersAndToClients() throws Exception {
+        List<String> steps;
+        // A job runs on a worker until the loop is paced, and after a preemption.
+        do {
+            List<String> attemptSteps = new CopyOnWriteArrayList<>();
+            reactor.submitEvent(Priority.CLIENT, () -> {
+                reactor.runAfterIteration(() -> attemptSteps.add("clients"));
+                reactor.getWorkers()
+                        .submitDeferrableJob(
+                                () -> attemptSteps.add(reactor.isCurrentThread() ? "job" : "worker"),
+                                _ -> reactor.runAfterIteration(() -> results.add("flushed")));
+                reactor.runAtPeerFlush(() -> attemptSteps.add("peers"));
+            });
+            assertThat(takeNext(results)).isEqualTo("flushed");
+            steps = attemptSteps;
+        } while (steps.contains("worker"));
+
+        assertThat(steps).containsExactly("peers", "job", "clients");
+    }
+
+    @Test
     void policyUsesWorkersWhileTheLoopIsBusyOrAfterASlowJob() {
         InlinePolicy policy = new InlinePolicy(2_000_000);
         policy.recordInlineJob(0, 10_000_000);
-        assertThat(policy.canRunJobs(500_000_000)).isFalse();
-        assertThat(policy.canRunJobs(1_000_000_000)).isTrue();
+        assertThat(policy.canRunJobs(1, 500_000_000)).isFalse();
+        assertThat(policy.canRunJobs(100, 1_000_000_000)).isTrue();
 
         for (int count = 0; count < 500; count++) {
-            policy.recordWorkerJob(800_000);
-            policy.recordIteration(1_000_000);
+            policy.recordIteration(1_800_000);
         }
-        assertThat(policy.canRunJobs(1_000_000_000)).isFalse();
+        assertThat(policy.canRunJobs(100, 1_000_000_000)).isFalse();
+        assertThat(policy.canRunJobs(1, 1_000_000_000)).isTrue();
     }
 
     /** Submits a job until the loop's thread runs it. */

@@ -144,6 +144,23 @@ class ReactorTest {
     }
 
     @Test
+    void urgentSyncIsFlushedDuringThePacingDelay() throws Exception {
+        reactor = new Reactor(Duration.ofHours(1), results::add);
+        reactor.setUrgentSyncCheck(() -> true);
+        reactor.start(() -> {
+            reactor.submitEvent(Priority.LIVE, () -> {});
+            return Long.MAX_VALUE;
+        });
+        waitUntil("the loop is paced", () -> reactor.getDelayCount() > 0);
+
+        reactor.submitEvent(Priority.CLIENT, () -> results.add("request"));
+        reactor.submitEvent(Priority.STORAGE, () -> reactor.runAtPeerFlush(() -> results.add("vote")));
+
+        assertThat(takeNext(results)).isEqualTo("vote");
+        assertThat(results).isEmpty();
+    }
+
+    @Test
     void runsAJobBehindMoreBlockedJobsThanTheThreadLimit() throws Exception {
         CountDownLatch released = new CountDownLatch(1);
         int blockedCount = WorkerPool.MAX_RUNNING_THREADS + 10;

@@ -13,6 +13,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
 import io.kopra.core.wire.Accept;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,25 @@ class ProposalBatchScenarioTest {
             assertThat(groupIds)
                     .allMatch(groupId -> script.describeReplica(groupId, site).getStablePosition() == 2);
         }
+        script.auditCluster();
+    }
+
+    @Test
+    void leaderSharesSyncsAmongWritesThatItsFarthestVoterSyncsSeparately() {
+        script.createGroups(groupIds);
+        script.runFor(LEASE_NANOS);
+        long leaderSyncCount = script.getCounter(A, "wal_batches");
+        long followerSyncCount = countFollowerSyncs();
+
+        List<PendingResponse> writes = new ArrayList<>();
+        for (String groupId : groupIds) {
+            writes.add(script.submit(A, script.createWrite(groupId)));
+            script.runFor(2_000_000);
+        }
+        script.awaitSuccesses(writes);
+
+        assertThat(script.getCounter(A, "wal_batches") - leaderSyncCount)
+                .isLessThan((countFollowerSyncs() - followerSyncCount) / 3);
         script.auditCluster();
     }
 
@@ -161,6 +181,10 @@ class ProposalBatchScenarioTest {
     }
 
     /** The leader is paused while its workers finish, so it proposes their results in one iteration. */
+    private long countFollowerSyncs() {
+        return script.getCounter(B, "wal_batches") + script.getCounter(C, "wal_batches");
+    }
+
     private List<PendingResponse> submitWritesTogether() {
         Runnable resume = script.getHardware(A).pause.addHold();
         List<PendingResponse> writes = groupIds.stream()

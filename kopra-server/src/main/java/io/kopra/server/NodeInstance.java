@@ -10,6 +10,8 @@ import io.kopra.api.proto.RevokedKey;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.DataLossHandler;
 import io.kopra.core.environment.Environment;
+import io.kopra.core.environment.MemoryPool;
+import io.kopra.core.model.NodeSettings.Capacity;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.node.Node;
 import io.kopra.core.proto.Frame;
@@ -75,6 +77,8 @@ final class NodeInstance {
     private final LocalClockTrust localClockTrust;
     private final MappedSyncWatermark syncWatermark;
     private final Reactor reactor;
+    private final Capacity capacity = Capacity.computeForHeap(Runtime.getRuntime().maxMemory());
+    private final MemoryPool memory = new MemoryPool(capacity);
     private final PeerNetwork network;
     private final DiskStorage storage;
     private final DeployedProcedures procedures;
@@ -126,7 +130,7 @@ final class NodeInstance {
                 new PeerDialer(config.network().address(), tls, config.network().dialAddresses());
         FrameReceiver receiver = new FrameReceiver(
                 this::receiveFrame, () -> monitor.getShardMap().getClusterId());
-        network = new PeerNetwork(reactor, resources.getIoThreads(), dialer, receiver, traffic);
+        network = new PeerNetwork(reactor, resources.getIoThreads(), dialer, receiver, traffic, memory);
         storage = DiskStorage.open(
                 resources.getDataDirectory(),
                 config.storage().createSettings(Runtime.getRuntime().maxMemory()),
@@ -224,6 +228,7 @@ final class NodeInstance {
                 network,
                 reactor.getWorkers(),
                 admission,
+                memory,
                 new DataLossHandler() {
                     @Override
                     public void accept(String reason) {
@@ -340,6 +345,7 @@ final class NodeInstance {
     private NodeStatus.Builder readStatus() {
         return node.getStatus().toBuilder()
                 .setRelease(Release.NAME)
+                .putAllMemoryBytes(memory.listUsedBytes())
                 .addAllProblems(listProblems())
                 .addAllStageDelays(reactor.listStageDelays())
                 .putAllCounters(traffic.getTotals())
@@ -372,12 +378,12 @@ final class NodeInstance {
                 .build();
     }
 
-    private static NodeSettings createNodeSettings(NodeConfig config) {
+    private NodeSettings createNodeSettings(NodeConfig config) {
         return new NodeSettings(
                 config.nodeName(),
                 config.network().address(),
                 config.protocol().timing(),
-                NodeSettings.Capacity.computeForHeap(Runtime.getRuntime().maxMemory()),
+                capacity,
                 config.protocol().readPolicy());
     }
 }

@@ -10,6 +10,8 @@ import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.client.config.Channels;
+import io.kopra.core.environment.MemoryPool;
+import io.kopra.core.model.NodeSettings.Capacity;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
@@ -129,7 +131,7 @@ public final class StubServer implements AutoCloseable {
             }
         };
         FrameReceiver receiver = new FrameReceiver(frames::add, () -> CLUSTER_ID);
-        network = new PeerNetwork(reactor, ioThreads, dialer, receiver, traffic);
+        network = new PeerNetwork(reactor, ioThreads, dialer, receiver, traffic, new MemoryPool(Capacity.computeForHeap(1 << 30)));
         rpcServer = new RpcServer(
                 address, sslContext, ioThreads, new RpcServer.Services(kopraService, admin, network, Set::of), limits);
         reactor.start(() -> Long.MAX_VALUE);

@@ -9,6 +9,7 @@ import io.kopra.core.clock.SenderClock;
 import io.kopra.core.environment.Clock;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.HeapSyncWatermark;
+import io.kopra.core.environment.MemoryPool;
 import io.kopra.core.environment.Network;
 import io.kopra.core.environment.Workers;
 import io.kopra.core.model.NodeSettings;
@@ -94,6 +95,7 @@ final class MeteredNode implements Workers {
                 new HeapSyncWatermark(),
                 network,
                 this,
+ new MemoryPool(settings.capacity()),
                 reason -> {
                     throw new IllegalStateException(reason);
                 });

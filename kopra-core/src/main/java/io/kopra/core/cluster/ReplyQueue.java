@@ -2,6 +2,7 @@ package io.kopra.core.cluster;
 
 import io.kopra.api.Limits;
 import io.kopra.core.environment.Clock;
+import io.kopra.core.environment.MemoryAccount;
 import io.kopra.core.runtime.ByteBudget;
 import io.kopra.core.runtime.Intervals;
 import io.kopra.core.runtime.Timers;
@@ -64,14 +65,19 @@ public final class ReplyQueue {
     private final Clock clock;
     private final Intervals intervals;
     private final ByteBudget budget;
+    private final MemoryAccount retainedReplies;
     private final long maxPendingBytes;
     private final long maxLinkBytes;
     private final IntToLongFunction linkBytesByMemberId;
     private final Map<Integer, PeerQueue> queues = new HashMap<>();
     private long pendingBytes;
 
+    /** The part of {@link #pendingBytes} that is in {@link #retainedReplies}. */
+    private long retainedBytes;
+
     /**
      * @param budget covers the replies that are being built
+     * @param retainedReplies covers those that the sender keeps. While it is exhausted, a reply starts only if this queue has none.
      * @param maxPendingBytes no reply starts while those that are being built or are retained have this size, or those on all links
      * @param maxLinkBytes no reply starts while this many bytes wait for its link
      */
@@ -80,6 +86,7 @@ public final class ReplyQueue {
             Clock clock,
             Intervals intervals,
             ByteBudget budget,
+            MemoryAccount retainedReplies,
             long maxPendingBytes,
             long maxLinkBytes,
             IntToLongFunction linkBytesByMemberId) {
@@ -87,6 +94,7 @@ public final class ReplyQueue {
         this.clock = clock;
         this.intervals = intervals;
         this.budget = budget;
+        this.retainedReplies = retainedReplies;
         this.maxPendingBytes = maxPendingBytes;
         this.maxLinkBytes = maxLinkBytes;
         this.linkBytesByMemberId = linkBytesByMemberId;
@@ -145,6 +153,7 @@ public final class ReplyQueue {
         return linkBytes < maxLinkBytes
                 && linkBytes + queue.pendingBytes < MAX_PEER_BYTES
                 && pendingBytes < maxPendingBytes
+                && (retainedBytes == 0 || !retainedReplies.isExhausted())
                 && countUnsentBytes() < maxPendingBytes;
     }
 
@@ -187,6 +196,7 @@ public final class ReplyQueue {
         private final Object key;
         private final ByteBudget.Reservation reservation;
         private long byteCount;
+        private long retainedByteCount;
 
         private Permit(PeerQueue queue, Request request, ByteBudget.Reservation reservation) {
             this.queue = queue;
@@ -205,9 +215,12 @@ public final class ReplyQueue {
         }
 
         /** Like {@link #finishReply}, for a reply that the sender keeps. A later call with 0 releases it. */
-        public void retainBytes(long retainedBytes) {
+        public void retainBytes(long newByteCount) {
             queue.runningKeys.remove(key);
-            setPendingBytes(retainedBytes);
+            setPendingBytes(newByteCount);
+            retainedBytes += newByteCount - retainedByteCount;
+            retainedReplies.addBytes(newByteCount - retainedByteCount);
+            retainedByteCount = newByteCount;
             reservation.releaseBytes();
             admitRequests(queue);
         }

@@ -1,6 +1,7 @@
 package io.kopra.core.cluster;
 
 import io.kopra.core.environment.Lane;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.runtime.ByteBudget;
 import io.kopra.core.runtime.NodeRuntime;
 
@@ -12,13 +13,12 @@ import io.kopra.core.runtime.NodeRuntime;
  */
 public record ReplyQueues(ReplyQueue live, ReplyQueue liveLarge, ReplyQueue background) {
     static ReplyQueues createQueues(NodeRuntime runtime, Messenger messenger) {
-        long transferBytes = runtime.settings().capacity().getTransferBytes();
-        ByteBudget liveBudget = new ByteBudget(transferBytes);
+        ByteBudget liveBudget = new ByteBudget(runtime.getAccount(MemoryUse.LIVE_REPLIES));
         return new ReplyQueues(
                 createQueue(runtime, messenger, liveBudget, Lane.LIVE, ReplyQueue.MAX_PEER_BYTES / 2),
                 createQueue(runtime, messenger, liveBudget, Lane.BULK, ReplyQueue.MAX_PEER_BYTES / 2),
                 createQueue(
-                        runtime, messenger, new ByteBudget(transferBytes), Lane.BULK, ReplyQueue.MAX_PEER_BYTES / 4));
+                        runtime, messenger, new ByteBudget(runtime.getAccount(MemoryUse.BACKGROUND_REPLIES)), Lane.BULK, ReplyQueue.MAX_PEER_BYTES / 4));
     }
 
     private static ReplyQueue createQueue(
@@ -28,6 +28,7 @@ public record ReplyQueues(ReplyQueue live, ReplyQueue liveLarge, ReplyQueue back
                 runtime.environment().clock(),
                 runtime.intervals(),
                 budget,
+                runtime.getAccount(MemoryUse.RETAINED_REPLIES),
                 runtime.settings().capacity().getTransferBytes(),
                 maxLinkBytes,
                 memberId -> messenger.countQueuedBytes(memberId, lane));

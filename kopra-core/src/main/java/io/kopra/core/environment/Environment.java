@@ -17,6 +17,7 @@ public record Environment(
         Network network,
         Workers workers,
         Admission admission,
+        MemoryPool memory,
         DataLossHandler dataLossHandler) {
     /** Creates an environment with {@link Admission#IMMEDIATE}. */
     public Environment(
@@ -26,7 +27,8 @@ public record Environment(
             SyncWatermark syncWatermark,
             Network network,
             Workers workers,
+            MemoryPool memory,
             DataLossHandler dataLossHandler) {
-        this(clock, random, storage, syncWatermark, network, workers, Admission.IMMEDIATE, dataLossHandler);
+        this(clock, random, storage, syncWatermark, network, workers, Admission.IMMEDIATE, memory, dataLossHandler);
     }
 }

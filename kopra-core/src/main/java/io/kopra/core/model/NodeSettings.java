@@ -60,7 +60,7 @@ public record NodeSettings(
      * Memory bounds.
      *
      * @param maxCachedGroups bounds the unpinned groups on the heap; four times as many headers are cached off it
-     * @param maxBufferedBytes bounds each of: admitted requests, log entries on the heap, and unwritten batches
+     * @param maxBufferedBytes the unit of the memory pool and of the maximums of its accounts
      * @param maxRedoBytes the WAL bytes after which a changed group is written to the store; bounds restart time
      * @param watchHistoryBytes the size of the off-heap buffer of recent changes that watches resume from
      * @param maxRelayCount bounds the members to which this node sends a new map or a probe itself
@@ -77,6 +77,11 @@ public record NodeSettings(
         /** Returns the budget of each stage of the transfers between nodes. It has space for several of the largest rows. */
         public long getTransferBytes() {
             return Math.max(maxBufferedBytes, 32L << 20);
+        }
+
+        /** Returns the size of the memory pool: half of a heap of 400 MiB to 5 GiB. */
+        public long getPoolBytes() {
+            return 2 * maxBufferedBytes + 3 * getTransferBytes();
         }
 
         public static Capacity computeForHeap(long heapBytes) {

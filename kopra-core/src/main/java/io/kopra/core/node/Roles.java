@@ -32,6 +32,7 @@ import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.coordinator.ShardShedding;
 import io.kopra.core.coordinator.Successors;
 import io.kopra.core.coordinator.Takeovers;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.erasure.ErasureBarrier;
 import io.kopra.core.erasure.ErasureResponder;
 import io.kopra.core.erasure.ErasureSweeper;
@@ -340,7 +341,7 @@ final class Roles {
                 runtime, topology, localVoter, replicas, currentReads, leaderChoice, forwarder, repairer, promotion);
         outboxes = new OutboxDispatcher(
                 new NodeOutboxHost(runtime, localVoter, replicas, this::submitCall),
-                runtime.settings().capacity().maxBufferedBytes() / 2,
+                runtime.getAccount(MemoryUse.DELIVERIES),
                 OutboxDispatcher.DEFAULT_MAX_STREAM_COUNT);
         timerScheduler = new TimerScheduler(runtime, localVoter, replicas, leaderChoice, clocks, this::submitCall);
         recovered.dirtyReplicas().forEach(timerScheduler::handleChangedReplica);

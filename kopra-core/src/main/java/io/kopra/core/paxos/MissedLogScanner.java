@@ -2,6 +2,7 @@ package io.kopra.core.paxos;
 
 import com.google.protobuf.ByteString;
 import io.kopra.core.environment.GroupRows;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.Fetch;
@@ -81,7 +82,6 @@ final class MissedLogScanner {
     private final ActiveGroups<CatchUp> catchUps = new ActiveGroups<>();
     private final Map<String, Pause> pausesByGroupId = new HashMap<>();
     private int longScanCount;
-    private long measuringBytes;
     private long reservedBytes;
 
     MissedLogScanner(NodeRuntime runtime, LocalVoter localVoter, FetchSender fetchSender) {
@@ -123,7 +123,7 @@ final class MissedLogScanner {
         if (knownCount < 0
                 || knownCount >= learn.getEntriesCount()
                 || !replica.hasRows()
-                || measuringBytes >= runtime.settings().capacity().getTransferBytes()) {
+                || runtime.getAccount(MemoryUse.MISSED_ENTRIES).isExhausted()) {
             return;
         }
         if (scan == null) {
@@ -146,7 +146,7 @@ final class MissedLogScanner {
         scan.isBusy = true;
         scan.lastReplyBytes = learn.getSerializedSize();
         scan.maxReplyBytes = Math.max(scan.maxReplyBytes, learn.getSerializedSize());
-        measuringBytes += learn.getSerializedSize();
+        runtime.getAccount(MemoryUse.MISSED_ENTRIES).addBytes(learn.getSerializedSize());
         runtime.queryStore(
                 snapshot -> {
                     int count = 0;
@@ -158,7 +158,7 @@ final class MissedLogScanner {
                     return count;
                 },
                 count -> {
-                    measuringBytes -= learn.getSerializedSize();
+                    runtime.getAccount(MemoryUse.MISSED_ENTRIES).addBytes(-learn.getSerializedSize());
                     scan.isBusy = false;
                     scan.scannedPosition += count;
                     scan.scannedBytes += Accepts.countBytes(entries.subList(0, count));

@@ -2,6 +2,7 @@ package io.kopra.core.queue;
 
 import io.kopra.api.proto.OverloadScope;
 import io.kopra.api.proto.Response;
+import io.kopra.core.environment.MemoryAccount;
 
 /**
  * The memory that all senders of a node share. One sender, and all receivers that have failed, each get only a part of
@@ -26,8 +27,8 @@ final class DispatchBudget {
     private final int maxStreamCount;
 
     /** Payloads that are being read or delivered. */
-    long usedBytes;
-    /** An upper bound on the part of {@link #usedBytes} that is for receivers whose last delivery failed. */
+    final MemoryAccount memory;
+    /** An upper bound on the part of {@link #memory} that is for receivers whose last delivery failed. */
     long retryBytes;
 
     /** The entries that senders keep until their first turn. */
@@ -41,13 +42,14 @@ final class DispatchBudget {
     private int deliveryCount;
     private double windowDeliveries = INITIAL_WINDOW_DELIVERIES;
 
-    DispatchBudget(long maxBytes, int maxStreamCount) {
-        this.maxBytes = maxBytes;
+    DispatchBudget(MemoryAccount memory, int maxStreamCount) {
+        this.memory = memory;
+        maxBytes = memory.getMaxBytes();
         this.maxStreamCount = maxStreamCount;
     }
 
     boolean canStartRead() {
-        return usedBytes < maxBytes
+        return !memory.isExhausted()
                 && countFreeDeliveries() > 0
                 && runningListingCount < Math.max(MIN_LISTINGS, maxBytes / BYTES_PER_LISTING);
     }
@@ -84,11 +86,11 @@ final class DispatchBudget {
     }
 
     boolean isWithinSenderShare(long senderBytes) {
-        return senderBytes < maxBytes / 4;
+        return senderBytes < memory.getLimitBytes() / 4;
     }
 
     boolean canStartRetry() {
-        return retryBytes < maxBytes / 8;
+        return retryBytes < memory.getLimitBytes() / 8;
     }
 
     boolean canListNewMessages() {

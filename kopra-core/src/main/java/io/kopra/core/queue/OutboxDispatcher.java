@@ -1,6 +1,7 @@
 package io.kopra.core.queue;
 
 import com.google.protobuf.ByteString;
+import io.kopra.core.environment.MemoryAccount;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
 import java.util.ArrayDeque;
@@ -23,10 +24,10 @@ public final class OutboxDispatcher {
     private final ArrayDeque<Sender> queuedSenders = new ArrayDeque<>();
     private boolean isDispatchScheduled;
 
-    /** {@code maxPayloadBytes} bounds the messages in flight, except that one more read may always start. */
-    public OutboxDispatcher(OutboxHost host, long maxPayloadBytes, int maxStreamCount) {
+    /** {@code memory} bounds the messages in flight, except that one more read may always start. */
+    public OutboxDispatcher(OutboxHost host, MemoryAccount memory, int maxStreamCount) {
         this.host = host;
-        this.budget = new DispatchBudget(maxPayloadBytes, maxStreamCount);
+        this.budget = new DispatchBudget(memory, maxStreamCount);
         this.maxSenderCount = maxStreamCount;
     }
 

@@ -277,7 +277,7 @@ final class Sender {
 
     private <T> void queryOutbox(Function<OutboxReader, T> query, Consumer<T> onResult) {
         long reservedBytes = (long) OutboxReader.MAX_READ_BYTES + largestMessageBytes;
-        budget.usedBytes += reservedBytes;
+        budget.memory.addBytes(reservedBytes);
         isQueryRunning = true;
         boolean isRecovered = host.isRecovered(groupId);
         host.queryRows(
@@ -304,7 +304,7 @@ final class Sender {
     }
 
     private void releaseBytes(long byteCount) {
-        budget.usedBytes -= byteCount;
+        budget.memory.addBytes(-byteCount);
         dispatcher.queueSender(this);
     }
 
@@ -321,7 +321,7 @@ final class Sender {
     }
 
     private void sendPayload(DeliveryStream stream, Payload payload) {
-        budget.usedBytes += payload.sizeBytes();
+        budget.memory.addBytes(payload.sizeBytes());
         outstandingBytes += payload.sizeBytes();
         Call call = Call.newBuilder()
                 .setRequest(Request.newBuilder()

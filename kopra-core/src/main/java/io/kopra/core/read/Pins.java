@@ -5,6 +5,8 @@ import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.ReadVersion;
+import io.kopra.core.environment.MemoryAccount;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
@@ -105,14 +107,12 @@ final class Pins {
     /** The pins of closed connections, and those whose confirmation is overdue. */
     private final LinkedHashSet<Long> disconnectedPinIds = new LinkedHashSet<>();
 
-    private final long maxEffectsBytes;
-    private long effectsBytes;
+    private final MemoryAccount effectsMemory;
 
-    /** {@code maxEffectsBytes} bounds the effects that pins keep on the heap because their snapshots lack them. */
-    Pins(NodeRuntime runtime, LocalVoter localVoter, long maxEffectsBytes) {
+    Pins(NodeRuntime runtime, LocalVoter localVoter) {
         this.runtime = runtime;
         this.localVoter = localVoter;
-        this.maxEffectsBytes = maxEffectsBytes;
+        effectsMemory = runtime.getAccount(MemoryUse.PINNED_EFFECTS);
     }
 
     static int getPinMemberId(long pinId) {
@@ -129,8 +129,8 @@ final class Pins {
         }
         long addedBytes = countBytes(replica.copyUnwrittenEffects());
         // One large transaction must not use up the room for the groups that always have small unwritten effects.
-        long maxBytes = addedBytes <= SMALL_EFFECTS_BYTES ? maxEffectsBytes : maxEffectsBytes / 2;
-        return hasFreeSlot(call) && (addedBytes == 0 || effectsBytes + addedBytes <= maxBytes);
+        long maxBytes = addedBytes <= SMALL_EFFECTS_BYTES ? effectsMemory.getMaxBytes() : effectsMemory.getLimitBytes() / 2;
+        return hasFreeSlot(call) && (addedBytes == 0 || effectsMemory.getUsedBytes() + addedBytes <= maxBytes);
     }
 
     private boolean hasFreeSlot(Call call) {
@@ -164,7 +164,7 @@ final class Pins {
         }
         pinCountsByCertificate.add(pin.certificateId);
         pins.put(pinId, pin);
-        effectsBytes += countBytes(pin.unwrittenEffects);
+        effectsMemory.addBytes(countBytes(pin.unwrittenEffects));
         return pinId;
     }
 
@@ -212,7 +212,7 @@ final class Pins {
         if (pin != null) {
             assignPin(pin, 0, 0);
             pinCountsByCertificate.remove(pin.certificateId);
-            effectsBytes -= countBytes(pin.unwrittenEffects);
+            effectsMemory.addBytes(-countBytes(pin.unwrittenEffects));
             pin.releaseReference();
         }
     }

@@ -70,7 +70,7 @@ public final class ReadService {
         this.repairer = repairer;
         this.promotion = promotion;
         long maxBytes = runtime.settings().capacity().maxBufferedBytes() / 2;
-        pins = new Pins(runtime, localVoter, maxBytes);
+        pins = new Pins(runtime, localVoter);
         smallReads = new JobQueue(
                 "reads",
                 Math.clamp(maxBytes / MeteredReader.SMALL_JOB_BYTES, MIN_SMALL_READ_PERMITS, MAX_SMALL_READ_PERMITS));

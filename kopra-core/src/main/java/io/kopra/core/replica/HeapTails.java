@@ -1,5 +1,8 @@
 package io.kopra.core.replica;
 
+import io.kopra.core.environment.MemoryAccount;
+import io.kopra.core.environment.MemoryPool;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Ballot;
 import java.util.LinkedHashSet;
@@ -16,16 +19,16 @@ public final class HeapTails {
 
     private final int memberId;
     private final int incarnation;
-    private final long maxBytes;
+    private final MemoryAccount ownTails;
+    private final MemoryAccount otherTails;
     private final Set<Replica> largeTails = new LinkedHashSet<>();
-    private long ownBytes;
-    private long otherBytes;
     private long largeTailBytes;
 
-    HeapTails(int memberId, int incarnation, long maxBytes) {
+    HeapTails(int memberId, int incarnation, MemoryPool memory) {
         this.memberId = memberId;
         this.incarnation = incarnation;
-        this.maxBytes = maxBytes;
+        ownTails = memory.getAccount(MemoryUse.OWN_TAILS);
+        otherTails = memory.getAccount(MemoryUse.OTHER_TAILS);
     }
 
     public static boolean hasLargeTail(Replica replica) {
@@ -33,38 +36,48 @@ public final class HeapTails {
     }
 
     /**
-     * Returns whether no write may be proposed. Small ones have twice the limit, so that large ones do not stop them. Large ones share their
+     * Returns whether no write may be proposed. Small ones have the account's maximum, so that large ones do not stop them. Large ones share half of its
      * limit with the tails of other leaders, which leave them a quarter of it. The system group is exempt: while a new shard generation
      * is pending, no other tail can commit before the shard map does.
      */
     public boolean isFull(Replica replica, boolean isLargeWrite) {
-        return !ShardRecords.isSystemGroup(replica.getGroupId())
-                && ownBytes >= (isLargeWrite ? Math.max(maxBytes - otherBytes, maxBytes / 4) : 2 * maxBytes);
+        long limitBytes = isLargeWrite
+                ? Math.max(getLeaderLimitBytes() - otherTails.getUsedBytes(), getLeaderLimitBytes() / 4)
+                : ownTails.getMaxBytes();
+        return ownTails.getUsedBytes() >= limitBytes && !ShardRecords.isSystemGroup(replica.getGroupId());
     }
 
     /** Returns whether an election may start, which keeps the replica's tail on the heap until it commits. */
     public boolean canLead(Replica replica) {
         return !hasLargeTail(replica)
                 || ShardRecords.isSystemGroup(replica.getGroupId())
-                || ownBytes - (replica.isTailOwn ? replica.countedTailBytes : 0) < maxBytes;
+                || ownTails.getUsedBytes() - (replica.isTailOwn ? replica.countedTailBytes : 0) < getLeaderLimitBytes();
     }
 
     /** The limit leaves one leader its whole budget, and is above the size from which idle tails are evicted. */
     public boolean canAcceptLargeEntries(Replica replica) {
-        return otherBytes < maxBytes + maxBytes / 2 || ShardRecords.isSystemGroup(replica.getGroupId());
+        return !otherTails.isExhausted() || ShardRecords.isSystemGroup(replica.getGroupId());
     }
 
     boolean canLoadTail() {
-        return otherBytes < maxBytes;
+        return otherTails.getUsedBytes() < getEvictionBytes();
     }
 
     boolean needsEviction() {
-        return ownBytes + otherBytes >= maxBytes;
+        return ownTails.getUsedBytes() + otherTails.getUsedBytes() >= getEvictionBytes();
     }
 
     /** Returns whether the large tails, which are the only ones that are evicted for their size, take a quarter of the limit. */
     boolean hasManyLargeTailBytes() {
-        return largeTailBytes >= maxBytes / 4;
+        return largeTailBytes >= getEvictionBytes() / 4;
+    }
+
+    private long getLeaderLimitBytes() {
+        return ownTails.getLimitBytes() / 2;
+    }
+
+    private long getEvictionBytes() {
+        return otherTails.getLimitBytes() / 3 * 2;
     }
 
     List<Replica> listLargeTails() {
@@ -100,10 +113,6 @@ public final class HeapTails {
         if (Math.abs(byteCount) >= LARGE_TAIL_BYTES) {
             largeTailBytes += byteCount;
         }
-        if (replica.isTailOwn) {
-            ownBytes += byteCount;
-        } else {
-            otherBytes += byteCount;
-        }
+        (replica.isTailOwn ? ownTails : otherTails).addBytes(byteCount);
     }
 }

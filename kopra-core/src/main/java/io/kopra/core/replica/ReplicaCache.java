@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.Shards;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.CacheLines;
+import io.kopra.core.environment.MemoryAccount;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.model.InvariantViolationError;
@@ -57,11 +59,12 @@ public final class ReplicaCache {
     private final BitSet droppingShards = new BitSet();
 
     private int waitingActionCount;
-    private long waitingPayloadBytes;
+    private final MemoryAccount waitingPayloads;
 
     public ReplicaCache(
             NodeRuntime runtime, Topology topology, BatchWriter batches, RecoveredState recovered, int incarnation) {
         this.runtime = runtime;
+        waitingPayloads = runtime.getAccount(MemoryUse.WAITING_PAYLOADS);
         this.topology = topology;
         this.batches = batches;
         recentRecords = recovered.recentRecords();
@@ -74,7 +77,7 @@ public final class ReplicaCache {
         tails = new HeapTails(
                 topology.getMemberId(),
                 incarnation,
-                runtime.settings().capacity().maxBufferedBytes());
+runtime.environment().memory());
         tailLoader = new TailLoader(runtime, tails, topology::isDiskVerified);
         evictor = new ReplicaEvictor(runtime, batches, replicas, writer, tails);
         for (Replica replica : recovered.dirtyReplicas()) {
@@ -164,13 +167,13 @@ public final class ReplicaCache {
      */
     public boolean tryWithReplica(String groupId, long payloadBytes, Consumer<Replica> action) {
         if (payloadBytes >= HeapTails.LARGE_TAIL_BYTES
-                && waitingPayloadBytes >= runtime.settings().capacity().getTransferBytes()
+                && waitingPayloads.isExhausted()
                 && !ShardRecords.isSystemGroup(groupId)) {
             return false;
         }
-        waitingPayloadBytes += payloadBytes;
+        waitingPayloads.addBytes(payloadBytes);
         withReplica(groupId, replica -> {
-            waitingPayloadBytes -= payloadBytes;
+            waitingPayloads.addBytes(-payloadBytes);
             action.accept(replica);
         });
         return true;

@@ -2,6 +2,7 @@ package io.kopra.core.replica;
 
 import io.kopra.api.Limits;
 import io.kopra.core.cluster.ReplyQueue;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.runtime.ByteBudget;
 import io.kopra.core.runtime.NodeRuntime;
@@ -19,7 +20,7 @@ final class TailLoader {
         this.runtime = runtime;
         this.isDiskVerified = isDiskVerified;
         this.tails = tails;
-        budget = new ByteBudget(runtime.settings().capacity().getTransferBytes());
+        budget = new ByteBudget(runtime.getAccount(MemoryUse.TAIL_LOADS));
     }
 
     /** Completes a replica that is not cached yet. {@code onLoaded} must cache it. */

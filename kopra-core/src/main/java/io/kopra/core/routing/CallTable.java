@@ -5,6 +5,8 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.environment.MemoryAccount;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Call;
 import io.kopra.core.replica.ReplicaCache;
@@ -25,6 +27,7 @@ public final class CallTable {
     static final int MAX_RETRIES = 3;
 
     private static final int RESERVE_DIVISOR = 8;
+    private static final int MIN_LARGE_CALL_BYTES = 64 << 10;
 
     private final NodeRuntime runtime;
     private final Topology topology;
@@ -35,9 +38,9 @@ public final class CallTable {
     private final List<StageHistogram> writeHistograms;
     private final IndexedSet<PendingCall> calls = new IndexedSet<>();
     private List<PendingCall> blockedCalls = new ArrayList<>();
-    private long byteCount;
+    private final MemoryAccount memory;
 
-    /** The part of {@link #byteCount} that is for the system group. */
+    /** The part of {@link #memory} that is for the system group. */
     private long systemByteCount;
 
     public CallTable(NodeRuntime runtime, Topology topology, ReplicaCache replicas, Consumer<PendingCall> router) {
@@ -45,6 +48,7 @@ public final class CallTable {
         this.topology = topology;
         this.replicas = replicas;
         this.router = router;
+        memory = runtime.getAccount(MemoryUse.CALLS);
         writeHistograms = Stream.of(CallStage.values())
                 .map(stage -> runtime.stages().getHistogram(stage.name().toLowerCase(Locale.ROOT)))
                 .toList();
@@ -54,7 +58,7 @@ public final class CallTable {
         int shard = topology.computeShard(call.getRequest().getGroupId());
         PendingCall pending = new PendingCall(this, call, shard, origin, onResponse);
         calls.addElement(pending);
-        byteCount += pending.getHeapBytes();
+        memory.addBytes(pending.getHeapBytes());
         systemByteCount += pending.isForSystemGroup() ? pending.getHeapBytes() : 0;
         runtime.countEvent(EventCounts.Event.REQUESTS);
         if (exceedsLimits(pending)) {
@@ -92,8 +96,10 @@ public final class CallTable {
      * wait for a new shard generation, which a write of that group commits. The reserve is bounded, since admins can read that group.
      */
     private boolean exceedsLimits(PendingCall pending) {
-        long maxBytes = runtime.settings().capacity().maxBufferedBytes();
-        if (pending.isForSystemGroup() && systemByteCount - pending.getHeapBytes() < maxBytes / RESERVE_DIVISOR) {
+        long byteCount = memory.getUsedBytes();
+        // Small calls ignore the pool's limit, so that large ones cannot stop them.
+        long maxBytes = pending.getHeapBytes() < MIN_LARGE_CALL_BYTES ? memory.getMaxBytes() : memory.getLimitBytes();
+        if (pending.isForSystemGroup() && systemByteCount - pending.getHeapBytes() < memory.getMaxBytes() / RESERVE_DIVISOR) {
             return false;
         }
         if (replicas.isBacklogged()
@@ -160,7 +166,7 @@ public final class CallTable {
 
     void removeCall(PendingCall call) {
         calls.removeElement(call);
-        byteCount -= call.getHeapBytes();
+        memory.addBytes(-call.getHeapBytes());
         systemByteCount -= call.isForSystemGroup() ? call.getHeapBytes() : 0;
     }
 

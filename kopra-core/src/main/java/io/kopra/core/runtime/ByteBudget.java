@@ -1,22 +1,28 @@
 package io.kopra.core.runtime;
 
+import io.kopra.core.environment.MemoryAccount;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /**
- * Bounds the memory of one kind of work, which reserves it before it allocates. Reservations are granted in order. One
- * that is larger than the budget is granted when no other is held. Confined to the event loop.
+ * The queue of an account whose work reserves memory before it allocates. Reservations are granted in order. One
+ * that is larger than the limit is granted when no other is held. Confined to the event loop.
  */
 public final class ByteBudget {
     private record Waiter(long byteCount, Consumer<Reservation> onGranted) {}
 
-    private final long maxBytes;
+    private final MemoryAccount account;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
-    private long reservedBytes;
     private boolean isGranting;
 
+    /** Nothing else may add to {@code account}, since only the release of a reservation resumes the waiters. */
+    public ByteBudget(MemoryAccount account) {
+        this.account = account;
+    }
+
+    /** Creates a limit on memory that another account counts. */
     public ByteBudget(long maxBytes) {
-        this.maxBytes = maxBytes;
+        this(MemoryAccount.createDetached(maxBytes));
     }
 
     /** Calls {@code onGranted} once the bytes are reserved, possibly before returning. */
@@ -31,7 +37,7 @@ public final class ByteBudget {
     }
 
     public boolean isExhausted() {
-        return reservedBytes >= maxBytes;
+        return account.isExhausted();
     }
 
     private void grantReservations() {
@@ -41,7 +47,7 @@ public final class ByteBudget {
         }
         isGranting = true;
         while (!waiters.isEmpty()
-                && (reservedBytes == 0 || reservedBytes + waiters.element().byteCount() <= maxBytes)) {
+                && (account.getUsedBytes() == 0 || account.getUsedBytes() + waiters.element().byteCount() <= account.getLimitBytes())) {
             Waiter waiter = waiters.remove();
             waiter.onGranted().accept(new Reservation(waiter.byteCount()));
         }
@@ -54,12 +60,12 @@ public final class ByteBudget {
 
         private Reservation(long byteCount) {
             this.byteCount = byteCount;
-            reservedBytes += byteCount;
+            account.addBytes(byteCount);
         }
 
         /** A second call has no effect. */
         public void releaseBytes() {
-            reservedBytes -= byteCount;
+            account.addBytes(-byteCount);
             byteCount = 0;
             grantReservations();
         }

@@ -1,6 +1,8 @@
 package io.kopra.core.runtime;
 
 import io.kopra.core.environment.Environment;
+import io.kopra.core.environment.MemoryAccount;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.model.NodeSettings;
 import java.util.function.Consumer;
@@ -30,6 +32,10 @@ public record NodeRuntime(
 
     public long getNowNanos() {
         return environment.clock().getMonotonicNanos();
+    }
+
+    public MemoryAccount getAccount(MemoryUse use) {
+        return environment.memory().getAccount(use);
     }
 
     public boolean isDiskFull() {

@@ -6,6 +6,7 @@ import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.proto.CopyChunk;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
@@ -64,8 +65,7 @@ public final class InboundStreams {
         this.batches = batches;
         this.replicas = replicas;
         this.pacer = pacer;
-        long transferBytes = runtime.settings().capacity().getTransferBytes();
-        budgets = new ChunkReceiver.Budgets(new ByteBudget(transferBytes), new ByteBudget(transferBytes / 2));
+        budgets = new ChunkReceiver.Budgets(new ByteBudget(runtime.getAccount(MemoryUse.RECEIVED_CHUNKS)), new ByteBudget(runtime.getAccount(MemoryUse.DECODED_CHUNKS)));
     }
 
     /** {@code request} has no id and no kind. */

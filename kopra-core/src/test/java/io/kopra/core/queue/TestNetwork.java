@@ -13,6 +13,7 @@ import io.kopra.api.Transaction;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.Response;
+import io.kopra.core.environment.MemoryAccount;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.transaction.TestCalls;
@@ -93,7 +94,7 @@ final class TestNetwork implements OutboxHost {
         if (dispatcher != null) {
             dispatcher.stopDelivery(SENDER_ID);
         }
-        dispatcher = new OutboxDispatcher(this, 8 << 20, maxStreamCount);
+        dispatcher = new OutboxDispatcher(this, MemoryAccount.createDetached(8 << 20), maxStreamCount);
         reportState(SENDER_ID);
     }
 

@@ -7,6 +7,7 @@ import io.kopra.core.environment.Clock;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.GroupRows;
 import io.kopra.core.environment.HeapSyncWatermark;
+import io.kopra.core.environment.MemoryPool;
 import io.kopra.core.environment.ReadMode;
 import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StorageBatch;
@@ -38,8 +39,8 @@ class TailLoaderTest implements Clock, Workers, Storage, StoreSnapshot {
     private final NodeSettings.Capacity capacity = NodeSettings.Capacity.computeForHeap(345 << 20);
     private final NodeRuntime runtime = new NodeRuntime(
             new NodeSettings("a1", "a1:1", NodeSettings.Timing.DEFAULT, capacity, NodeSettings.ReadPolicy.ADAPTIVE),
-            new Environment(this, new Random(1), this, new HeapSyncWatermark(), (_, _, _) -> {}, this, _ -> {}));
-    private final HeapTails tails = new HeapTails(1, 1, capacity.maxBufferedBytes());
+            new Environment(this, new Random(1), this, new HeapSyncWatermark(), (_, _, _) -> {}, this, new MemoryPool(capacity), _ -> {}));
+    private final HeapTails tails = new HeapTails(1, 1, runtime.environment().memory());
     private long nowNanos = 1;
 
     @Test

@@ -8,6 +8,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Clock;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.HeapSyncWatermark;
+import io.kopra.core.environment.MemoryPool;
 import io.kopra.core.environment.Network;
 import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StorageBatch;
@@ -59,6 +60,7 @@ public final class TestVoter {
                     new HeapSyncWatermark(),
                     createUnusable(Network.class),
                     createUnusable(Workers.class),
+ new MemoryPool(NodeSettings.Capacity.computeForHeap(1 << 30)),
                     _ -> {}));
     public final Topology topology = new Topology(SHARD_MAP, 1, 0, List.of(), 1);
     public final BatchWriter batches = new BatchWriter(runtime, 0, 1);

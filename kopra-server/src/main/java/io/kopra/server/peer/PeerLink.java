@@ -45,8 +45,8 @@ final class PeerLink {
     /** The size of the bulk frames that have left the queue, and wait for the socket. */
     private final AtomicLong writingBytes = new AtomicLong();
 
-    private @Nullable PeerConnection dialedConnection;
-    private @Nullable PeerConnection acceptedConnection;
+    private volatile @Nullable PeerConnection dialedConnection;
+    private volatile @Nullable PeerConnection acceptedConnection;
 
     /** An attempt is running, or the interval after a failed one. */
     private boolean isDialing;
@@ -80,6 +80,11 @@ final class PeerLink {
     /** Any thread may call this. */
     long countQueuedBytes() {
         return queuedBytes.get() + writingBytes.get();
+    }
+
+    /** Any thread may call this. */
+    boolean isConnected() {
+        return dialedConnection != null || acceptedConnection != null;
     }
 
     /** Sends the queued frames, or starts to. Any thread may call this. */

@@ -6,8 +6,9 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.StreamHello;
 import io.kopra.client.transport.FrameType;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.environment.MemoryPool;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.environment.Network;
-import io.kopra.core.model.NodeSettings.Capacity;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.runtime.ByteBudget;
 import io.kopra.server.reactor.IoThreads;
@@ -44,15 +45,17 @@ public final class PeerNetwork implements Network {
     private final FrameReceiver receiver;
     private final TrafficCounters counters;
     private final InboundLag inboundLag = new InboundLag();
-    private final ByteBudget largeFrameBudget = new ByteBudget(
-            Capacity.computeForHeap(Runtime.getRuntime().maxMemory()).getTransferBytes());
+    private final ByteBudget largeFrameBudget;
+    private final UnsentFrames unsentFrames;
     private final Map<LinkId, PeerLink> links = new HashMap<>();
     private final Set<PeerLink> recentlyUsedLinks = new HashSet<>();
     private final List<PeerLink> unflushedLinks = new ArrayList<>();
     private long lastIdleCheckNanos = System.nanoTime();
 
     public PeerNetwork(
-            Reactor reactor, IoThreads ioThreads, PeerDialer dialer, FrameReceiver receiver, TrafficCounters counters) {
+            Reactor reactor, IoThreads ioThreads, PeerDialer dialer, FrameReceiver receiver, TrafficCounters counters, MemoryPool memory) {
+        largeFrameBudget = new ByteBudget(memory.getAccount(MemoryUse.RECEIVED_FRAMES));
+        unsentFrames = new UnsentFrames(memory.getAccount(MemoryUse.UNSENT_FRAMES));
         this.reactor = reactor;
         this.ioThreads = ioThreads;
         this.dialer = dialer;
@@ -69,7 +72,11 @@ public final class PeerNetwork implements Network {
     @Override
     public void sendFrame(String address, Lane lane, Frame frame) {
         PeerLink link = getLink(address, lane);
-        link.queueFrame(frame);
+        if (lane == Lane.CONTROL || unsentFrames.tryAdmitFrame(link, frame.getSerializedSize())) {
+            link.queueFrame(frame);
+        } else {
+            counters.droppedFrames.increment();
+        }
         if (unflushedLinks.isEmpty()) {
             reactor.runAtPeerFlush(this::flushLinks);
         }
@@ -201,6 +208,7 @@ public final class PeerNetwork implements Network {
         unflushedLinks.forEach(PeerLink::flushFrames);
         recentlyUsedLinks.addAll(unflushedLinks);
         unflushedLinks.clear();
+        unsentFrames.updateAccount();
         if (System.nanoTime() - lastIdleCheckNanos >= IDLE_CHECK_NANOS) {
             closeIdleLinks();
         }

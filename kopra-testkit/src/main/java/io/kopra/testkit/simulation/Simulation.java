@@ -33,6 +33,10 @@ final class Simulation {
     private static final double UPGRADE_PROBABILITY =
             Double.parseDouble(System.getProperty("kopra.upgradeProbability", "0.1"));
 
+    /** The share of the runs in which the nodes' memory pools are always exhausted, which must stop no progress. */
+    private static final double EXHAUSTION_PROBABILITY =
+            Double.parseDouble(System.getProperty("kopra.exhaustionProbability", "0.1"));
+
     private final long seed;
     private final SeededRandom random;
     private final boolean injectsLosses;
@@ -46,12 +50,15 @@ final class Simulation {
         this.random = new SeededRandom(seed);
         ClusterSettings settings = ClusterSettings.drawSettings(random.splitRandom());
         this.injectsLosses = random.drawChance(LOSS_PROBABILITY);
-        this.rollsUpgrade = new SeededRandom(~seed).drawChance(UPGRADE_PROBABILITY);
+        SeededRandom modeRandom = new SeededRandom(~seed);
+        this.rollsUpgrade = modeRandom.drawChance(UPGRADE_PROBABILITY);
         this.testbed = Testbed.createTestbed(
                 injectsLosses && random.drawChance(0.3) ? settings.createWithDisjointVoters() : settings,
                 random,
                 rollsUpgrade ? new SupportedVersions(SupportedVersions.BUILD.getLowest()) : SupportedVersions.BUILD);
         this.cluster = testbed.cluster();
+        boolean isMemoryExhausted = modeRandom.drawChance(EXHAUSTION_PROBABILITY);
+        cluster.getMachines().forEach(machine -> machine.getHardware().isMemoryExhausted = isMemoryExhausted);
         this.faults = new FaultInjector(cluster, random.splitRandom());
     }
 

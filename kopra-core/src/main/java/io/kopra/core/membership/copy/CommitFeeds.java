@@ -5,6 +5,8 @@ import io.kopra.api.proto.Shard;
 import io.kopra.core.cluster.ReplyQueue;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.environment.MemoryAccount;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.CommitPage;
 import io.kopra.core.proto.CopyRequest;
@@ -53,7 +55,7 @@ final class CommitFeeds {
     private final ReplyQueue replies;
     private final @Nullable Feed[] feedsByShard;
     private final BitSet openShards = new BitSet();
-    private long bufferedBytes;
+    private final MemoryAccount memory;
 
     CommitFeeds(
             NodeRuntime runtime,
@@ -62,6 +64,7 @@ final class CommitFeeds {
             MembershipSender sender,
             ReplyQueue replies) {
         this.runtime = runtime;
+        memory = runtime.getAccount(MemoryUse.COMMIT_FEEDS);
         this.topology = topology;
         this.sender = sender;
         this.replies = replies;
@@ -82,8 +85,8 @@ final class CommitFeeds {
                 .setStablePosition(replica.getStablePosition())
                 .build()
                 .toByteString());
-        bufferedBytes += measureCommit(feed.commits.getLast());
-        while (bufferedBytes > runtime.settings().capacity().getTransferBytes() && !feed.commits.isEmpty()) {
+        memory.addBytes(measureCommit(feed.commits.getLast()));
+        while (memory.getUsedBytes() > memory.getLimitBytes() && !feed.commits.isEmpty()) {
             removeCommits(feed, feed.firstIndex + 1);
         }
     }
@@ -94,7 +97,7 @@ final class CommitFeeds {
 
     private void removeCommits(Feed feed, long endIndex) {
         for (; feed.firstIndex < endIndex && !feed.commits.isEmpty(); feed.firstIndex++) {
-            bufferedBytes -= measureCommit(feed.commits.remove());
+            memory.addBytes(-measureCommit(feed.commits.remove()));
         }
     }
 

@@ -28,6 +28,9 @@ public final class Hardware {
     /** The part of the reserve that missed puts may take. Storing them does not lower it. */
     public long spareBytes = Long.MAX_VALUE;
 
+    /** Whether the processes that start from now on have an overdrawn memory pool, so that each account has only its reserve. */
+    public boolean isMemoryExhausted;
+
     public final Slowdown slowSync = new Slowdown();
     public final Slowdown slowWorkers = new Slowdown();
 

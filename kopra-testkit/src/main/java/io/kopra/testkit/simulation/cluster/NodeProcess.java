@@ -7,6 +7,8 @@ import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.environment.MemoryPool;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.environment.Network;
 import io.kopra.core.environment.RestartException;
 import io.kopra.core.environment.Workers;
@@ -72,6 +74,8 @@ final class NodeProcess implements Workers {
                 settings.capacity(),
                 settings.readPolicy(),
                 machine.getBuild());
+        MemoryPool memory = new MemoryPool(settings.capacity());
+        memory.getAccount(MemoryUse.UNSENT_FRAMES).addBytes(hardware.isMemoryExhausted ? memory.getMaxBytes() : 0);
         runTask(() -> {
             // As DataDirectory does, before the storage is opened.
             if (hardware.clusterVersion != 0) {
@@ -85,6 +89,7 @@ final class NodeProcess implements Workers {
                     new MachineNetwork(),
                     this,
                     (_, _, onAdmitted, onRefused) -> admitForwardedCall(onAdmitted, onRefused),
+                    memory,
                     reason -> {
                         machine.getData().handleDataLoss(reason);
                         throw new Killed();

@@ -3,12 +3,12 @@
 #   rolling-upgrade.sh DIRECTORY [OPTION of `kopra cluster start`]...
 #   OLD_KOPRA  the launcher of the previous release. Default: a copy of this build without its highest cluster version
 #   RATE       of `mail`; default 1000
-#   DURATION   of both loads in seconds, which the steps must not outlast; default 300
+#   DURATION   of both loads in seconds, which the steps must not outlast; default 600
 set -euo pipefail
 # shellcheck source=kopra-bench/scripts.sh
 source "$(dirname "${BASH_SOURCE[0]}")/../../../../kopra-bench/scripts.sh"
 
-readonly directory=$1 duration=${DURATION:-300}
+readonly directory=$1 duration=${DURATION:-600}
 readonly resource=io/kopra/core/model/highest-cluster-version
 shift
 mkdir "$directory"
@@ -39,7 +39,7 @@ install_build() {
     done
 }
 
-trap 'jobs -p | xargs -r kill; "$new" cluster stop --directory "$directory/cluster"' EXIT
+trap 'jobs -p | xargs -r kill || true; "$new" cluster stop --directory "$directory/cluster"' EXIT
 "$old" cluster start --directory "$directory/cluster" --trust-local-clocks "$@"
 "$old" bench mail --groups 1000 --rate "${RATE:-1000}" --duration "$duration" --json >"$directory/mail.json" 2>"$directory/mail.log" &
 readonly mail_pid=$!

@@ -22,7 +22,7 @@ record Testbed(SimulatedCluster cluster, ActionRegistry registry, SafetyChecker 
         SafetyChecker checker = new SafetyChecker(cluster, registry);
         cluster.addProcedure(registry);
         cluster.addObserver(checker);
-        cluster.addObserver(new VersionChecker());
+        cluster.addObserver(new VersionChecker(cluster));
         cluster.addObserver(new ProcedureVersionChecker(
                 () -> checker.hasPermittedLoss() || cluster.getMembership().hasPermittedMapLoss()));
         return new Testbed(cluster, registry, checker, new SimulatedClient(cluster, random.splitRandom(), checker));

@@ -260,6 +260,7 @@ final class ResponseChecker {
 
     private boolean describesState(Request request, Response response, String source) {
         return !request.getCommit().hasResolveDeadLetter()
+                && !VersionChecker.isVersionRefusal(response)
                 && switch (response.getError().getCode()) {
                     case CONDITION_FAILED, PROCEDURE_FAILED, STALE_POSITION -> true;
                     case INVALID_REQUEST, LIMIT_EXCEEDED, PERMISSION_DENIED, ERROR_CODE_UNSPECIFIED ->

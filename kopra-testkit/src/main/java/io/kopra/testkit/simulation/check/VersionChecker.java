@@ -1,11 +1,20 @@
 package io.kopra.testkit.simulation.check;
 
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ClusterVersions;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.WalBatch;
+import io.kopra.core.runtime.ClusterVersionGate;
+import io.kopra.core.wire.Accept;
+import io.kopra.core.wire.RecordCodec;
+import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MembershipHistory;
@@ -19,10 +28,31 @@ import java.util.Objects;
 /** Checks that no build meets the data of a cluster version that it lacks, and that no disk has such data without its label. */
 public final class VersionChecker implements ClusterObserver {
     private static final String CHECK = "cluster version";
+    private static final String TIMER_REFUSAL = ClusterVersionGate.describeRequirement(ClusterVersions.TIMERS, "A timer");
     private static final int CONVERGENCE_TIMEOUT_LEASES = 40;
 
     /** The highest version of the frames that each member's current process has received. */
     private final Map<Machine, Integer> receivedVersions = new HashMap<>();
+
+    private final SimulatedCluster cluster;
+
+    public VersionChecker(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    static boolean isVersionRefusal(Response response) {
+        return response.getError().getCode() == ErrorCode.INVALID_REQUEST
+                && response.getError().getMessage().equals(TIMER_REFUSAL);
+    }
+
+    @Override
+    public void onCallAnswered(Machine machine, Call call, Response response) {
+        Violation.requireTrue(
+                !isVersionRefusal(response) || cluster.getInitialBuild().highest() < ClusterVersions.TIMERS,
+                CHECK,
+                "%s refuses a timer, although the cluster has always had their version",
+                machine);
+    }
 
     @Override
     public void onFrameDelivered(Machine receiver, Frame frame) {
@@ -39,6 +69,16 @@ public final class VersionChecker implements ClusterObserver {
     @Override
     public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
         requireLabel(sender, frame.getClusterVersion(), "sends a frame");
+        if (frame.getClusterVersion() < ClusterVersions.TIMERS) {
+            for (ReplicaMessage message : ReplicaMessage.decodeMessages(frame)) {
+                Violation.requireTrue(
+                        !(message instanceof Accept accept && hasTimers(accept.entries())),
+                        CHECK,
+                        "%s sends a timer in a frame of version %d",
+                        sender,
+                        frame.getClusterVersion());
+            }
+        }
     }
 
     @Override
@@ -46,6 +86,23 @@ public final class VersionChecker implements ClusterObserver {
         requireLabel(machine, receivedVersions.getOrDefault(machine, 0), "goes on after a frame");
         MembershipHistory.listSavedMaps(records)
                 .forEach(shardMap -> requireLabel(machine, ClusterVersions.getVersion(shardMap), "saves a map"));
+        if (machine.getHardware().clusterVersion < ClusterVersions.TIMERS
+                && RecordCodec.readRecords(records).stream().anyMatch(VersionChecker::hasTimers)) {
+            requireLabel(machine, ClusterVersions.TIMERS, "logs a timer");
+        }
+    }
+
+    private static boolean hasTimers(GroupRecord record) {
+        return record.getInstalledState().hasTimers()
+                || hasTimers(record.getAccepted().getEntriesList())
+                || hasTimers(record.getCopiedTail().getEntriesList())
+                || hasTimers(record.getLearnedEntriesList());
+    }
+
+    private static boolean hasTimers(List<Entry> entries) {
+        return entries.stream()
+                .anyMatch(entry -> entry.getState().hasTimers()
+                        || !DecodedEntry.decodeEntry(entry).timerMutations().isEmpty());
     }
 
     private static void requireLabel(Machine machine, int version, String action) {

@@ -9,6 +9,7 @@ import io.kopra.api.TimerChanges;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.TimerChange;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.testkit.simulation.cluster.SeededRandom;
 import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.cluster.SimulatedCluster;
@@ -62,7 +63,9 @@ final class ActionGenerator {
             sends.add(drawSend(chainLength - 1));
         }
         List<TimerChange> timerChanges = new ArrayList<>();
-        for (probability = timerProbability; chainLength > 0 && random.drawChance(probability); probability = 0.3) {
+        // Before the finalization of an upgrade, a message that schedules a timer would become a dead letter.
+        int minChainLength = cluster.getInitialBuild().highest() < ClusterVersions.TIMERS ? MAX_CHAIN_LENGTH : 1;
+        for (probability = timerProbability; chainLength >= minChainLength && random.drawChance(probability); probability = 0.3) {
             timerChanges.add(drawTimerChange(chainLength - 1));
         }
         return registry.registerAction(new Action(

@@ -20,6 +20,14 @@ public final class CancellationChecks {
         }
     }
 
+    /** Starts each method that calls another, and so may be recursive. */
+    public static void checkMethodEntry() {
+        RunningCall call = RunningCall.findCurrentCall();
+        if (call != null) {
+            call.countMethodEntry();
+        }
+    }
+
     /** Precedes each allocation of a one-dimensional array, and returns {@code length}. */
     public static int checkArrayLength(int length, int elementBytes) {
         RunningCall call = length < MIN_CHECKED_ARRAY_LENGTH ? null : RunningCall.findCurrentCall();

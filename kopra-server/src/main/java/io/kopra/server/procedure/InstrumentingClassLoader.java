@@ -46,7 +46,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the classes of procedure jars, with calls of {@link CancellationChecks} at loops, array allocations and exits.
+ * Loads the classes of procedure jars, with calls of {@link CancellationChecks} at method entries, loops, array allocations and exits.
  * Classes and resources load child-first, except those of the JDK and of {@link #SHARED_PREFIXES}.
  */
 final class InstrumentingClassLoader extends URLClassLoader {
@@ -206,6 +206,9 @@ final class InstrumentingClassLoader extends URLClassLoader {
     }
 
     private static void instrumentCode(CodeModel code, CodeBuilder builder, boolean insertsChecks) {
+        if (insertsChecks && code.elementStream().anyMatch(InvokeInstruction.class::isInstance)) {
+            builder.invokestatic(CHECKPOINTS, "checkMethodEntry", MTD_void);
+        }
         Set<Label> earlierLabels = new HashSet<>();
         for (CodeElement element : code) {
             if (insertsChecks) {

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class RunningCall implements Transaction {
     private static final ThreadLocal<@Nullable RunningCall> CURRENT_CALL = new ThreadLocal<>();
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    private static final StackWalker STACK_WALKER = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
     private static final long INTERRUPT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
     /** A call that outlasts this many interrupts is in code with no checkpoint, and may hold its thread for good. */
@@ -60,6 +61,9 @@ final class RunningCall implements Transaction {
 
     private long iterationCount;
     private long nextCheckIteration;
+    private long entryCount;
+    private long nextCheckEntry;
+    private long nextStackCheckBytes;
     private long initialAllocatedBytes;
     private long countedBytes;
 
@@ -118,8 +122,39 @@ final class RunningCall implements Transaction {
         }
     }
 
-    /** Stops the call if it is cancelled, or must not allocate {@code requestedBytes} more in this process. */
-    void checkLimits(long requestedBytes) {
+    /**
+     * Stops a recursion that goes on allocating beyond the memory limit. It stops no other method, and none for a timeout, because
+     * {@code finally} blocks must still run (journal/bugs/recursive_allocation_ends_node.md).
+     */
+    void countMethodEntry() {
+        if (++entryCount < nextCheckEntry) {
+            return;
+        }
+        // The interval varies, so that the checks do not all fall on one helper of a regular recursion.
+        nextCheckEntry = entryCount
+                + (entryCount < INITIAL_CHECKED_ITERATIONS ? 1 : ITERATIONS_PER_CHECK + Long.bitCount(entryCount));
+        long allocatedBytes = countAllocations(0);
+        if (restartCause != null && allocatedBytes >= nextStackCheckBytes) {
+            boolean mustStop = isInRecursiveMethod() && !isInitializingClass(thread);
+            nextStackCheckBytes = THREADS.getCurrentThreadAllocatedBytes() + UNCOUNTED_BYTES;
+            if (mustStop) {
+                throw new CallStoppedError();
+            }
+        }
+    }
+
+    /** Returns whether the method that has called {@link CancellationChecks} is on the stack twice. */
+    private static boolean isInRecursiveMethod() {
+        List<String> methods = STACK_WALKER.walk(frames -> frames.dropWhile(frame ->
+                        frame.getDeclaringClass() == RunningCall.class
+                                || frame.getDeclaringClass() == CancellationChecks.class)
+                .map(frame -> frame.getClassName() + "." + frame.getMethodName() + frame.getDescriptor())
+                .toList());
+        return methods.lastIndexOf(methods.getFirst()) > 0;
+    }
+
+    /** Sets {@link #restartCause} if the call exceeds the memory limit, and returns the thread's allocations so far. */
+    private long countAllocations(long requestedBytes) {
         long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
         initialAllocatedBytes = initialAllocatedBytes == 0 ? allocatedBytes : initialAllocatedBytes;
         long addedBytes = allocatedBytes - initialAllocatedBytes + requestedBytes - countedBytes;
@@ -127,6 +162,12 @@ final class RunningCall implements Transaction {
             countedBytes += addedBytes;
             restartCause = memoryLimits.addAllocatedBytes(addedBytes) ? null : new IsolationRequiredException();
         }
+        return allocatedBytes;
+    }
+
+    /** Stops the call if it is cancelled, or must not allocate {@code requestedBytes} more in this process. */
+    void checkLimits(long requestedBytes) {
+        long _ = countAllocations(requestedBytes);
         if (isStopped() && isInitializingClass(thread)) {
             nextCheckIteration = iterationCount + ITERATIONS_PER_STACK_CHECK;
         } else {

@@ -22,7 +22,6 @@ import io.kopra.core.transaction.CallControl;
 import io.kopra.core.transaction.ControlledProcedure;
 import io.kopra.core.transaction.IsolationRequiredException;
 import io.kopra.core.transaction.ProcedureAbortedException;
-import io.kopra.junit.KnownBug;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -166,7 +165,6 @@ class SupervisedProcedureTest {
     }
 
     @Test
-    @KnownBug(name = "recursive_allocation_ends_node", failure = "the failure of the recursive call")
     void stopsARecursionThatAllocatesTooManyObjects() {
         assertThat(catchThrowable(() -> executeCall("allocate-objects-recursively", false)))
                 .as("the failure of the recursive call")
@@ -174,7 +172,6 @@ class SupervisedProcedureTest {
     }
 
     @Test
-    @KnownBug(name = "recursive_allocation_ends_node", failure = "the failure of the recursive call")
     void stopsARecursionThatAllocatesTooManySmallArrays() {
         assertThat(catchThrowable(() -> executeCall("allocate-arrays-recursively", false)))
                 .as("the failure of the recursive call")

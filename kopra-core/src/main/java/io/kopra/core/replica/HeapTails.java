@@ -35,6 +35,11 @@ public final class HeapTails {
         return replica.tailBytes >= LARGE_TAIL_BYTES;
     }
 
+    /** Returns 0 for a small tail. */
+    public static long getLargeTailBytes(Replica replica) {
+        return hasLargeTail(replica) ? replica.tailBytes : 0;
+    }
+
     /**
      * Returns whether no write may be proposed. Small ones have the account's maximum, so that large ones do not stop them. Large ones share half of its
      * limit with the tails of other leaders, which leave them a quarter of it. The system group is exempt: while a new shard generation

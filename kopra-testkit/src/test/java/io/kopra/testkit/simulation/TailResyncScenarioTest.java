@@ -5,7 +5,6 @@ import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.NodeState;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.workload.Action;
 import java.util.List;
@@ -31,7 +30,6 @@ class TailResyncScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "pinned_tails_slow_resync", failure = "the nodes' states after the power loss")
     void resyncDoesNotWaitForTheLargeTailsThatItsPagesPin() {
         assertResyncFinishes(4, _ -> LARGE_TAIL_BYTES);
     }

@@ -24,6 +24,7 @@ import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.PulledGroup;
 import io.kopra.core.proto.Skip;
+import io.kopra.core.replica.HeapTails;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
@@ -101,6 +102,10 @@ final class CopyPage {
             }
         }
 
+        boolean hasListedTail() {
+            return findSource(header -> header.getLastPosition() > header.getCommitPosition()) != NO_SOURCE;
+        }
+
         void ignoreSource(int index) {
             isForked = true;
             headers[index] = GroupHeader.newBuilder()
@@ -168,6 +173,7 @@ final class CopyPage {
     }
 
     private static final int NO_SOURCE = -1;
+    private static final int MIN_TAILS_PER_SLICE = 4;
 
     private final NodeRuntime runtime;
     private final Topology topology;
@@ -176,7 +182,8 @@ final class CopyPage {
     private final ReplicaLog replicaLog;
     private final List<Listing> listings;
     private final Map<String, Group> groups = new LinkedHashMap<>();
-    private final ByteString nextKey;
+    private final int shard;
+    private ByteString nextKey;
 
     private boolean isReleased;
     private boolean keepsLastRows;
@@ -198,6 +205,7 @@ final class CopyPage {
         replicas = context.replicas();
         replicaLog = context.replicaLog();
         this.listings = listings;
+        this.shard = shard;
         Comparator<ByteString> keyOrder = ByteString.unsignedLexicographicalComparator();
         nextKey = listings.stream()
                 .map(listing -> listing.page().getNextKey())
@@ -266,7 +274,48 @@ final class CopyPage {
 
     /** Loads and pins the replicas, and runs {@code onLoaded} unless the page has been released by then. */
     void loadReplicas(Runnable onLoaded) {
-        replicas.withReplicas(List.copyOf(groups.keySet()), loaded -> {
+        loadReplicas(List.copyOf(groups.keySet()), onLoaded);
+    }
+
+    /**
+     * Like {@link #loadReplicas(Runnable)}, but ends the page once its large tails have {@code maxTailBytes}. Pinned tails cannot be
+     * evicted, so further loads would wait for them.
+     */
+    void loadLeadingReplicas(long maxTailBytes, Runnable onLoaded) {
+        List<String> groupIds = groups.keySet().stream()
+                .sorted(Comparator.comparing(
+                        groupId -> StoreKeys.createGroupKey(shard, groupId),
+                        ByteString.unsignedLexicographicalComparator()))
+                .toList();
+        loadSlice(groupIds, MIN_TAILS_PER_SLICE, maxTailBytes, onLoaded);
+    }
+
+    /** The size of a tail is unknown until it is loaded, so the slices grow only while none is large. */
+    private void loadSlice(List<String> groupIds, int maxTailCount, long freeTailBytes, Runnable onLoaded) {
+        int endIndex = 0;
+        for (int tailCount = 0; endIndex < groupIds.size() && tailCount < maxTailCount; endIndex++) {
+            tailCount += Objects.requireNonNull(groups.get(groupIds.get(endIndex))).hasListedTail() ? 1 : 0;
+        }
+        List<String> sliceIds = groupIds.subList(0, endIndex);
+        List<String> laterIds = groupIds.subList(endIndex, groupIds.size());
+        loadReplicas(sliceIds, () -> {
+            long tailBytes = sliceIds.stream()
+                    .mapToLong(groupId -> HeapTails.getLargeTailBytes(getReplica(groupId)))
+                    .sum();
+            if (laterIds.isEmpty()) {
+                onLoaded.run();
+            } else if (tailBytes < freeTailBytes) {
+                loadSlice(laterIds, tailBytes == 0 ? 2 * maxTailCount : MIN_TAILS_PER_SLICE, freeTailBytes - tailBytes, onLoaded);
+            } else {
+                nextKey = StoreKeys.createGroupKey(shard, laterIds.getFirst());
+                laterIds.forEach(groups::remove);
+                onLoaded.run();
+            }
+        });
+    }
+
+    private void loadReplicas(List<String> groupIds, Runnable onLoaded) {
+        replicas.withReplicas(groupIds, loaded -> {
             if (isReleased) {
                 return;
             }

@@ -7,6 +7,7 @@ import io.kopra.api.proto.Shard;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.clock.ConfirmedCountdown;
 import io.kopra.core.cluster.Topology;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.MemberReport;
@@ -291,6 +292,11 @@ public final class ShardCopier {
     /** The replicas of all pages in flight are pinned, and take at most half of the cache. */
     int getPageGroupCount() {
         return Math.clamp(runtime.settings().capacity().maxCachedGroups() / (2 * copies.size()), 2, MAX_PAGE_GROUPS);
+    }
+
+    /** The large tails that all pages pin take about half of the size from which further loads wait. */
+    long getPageTailBytes() {
+        return Math.max(1, runtime.getAccount(MemoryUse.OTHER_TAILS).getLimitBytes() / (3L * copies.size()));
     }
 
     /** Pages stop waiting for a source that has let a listing time out, until it answers again. */

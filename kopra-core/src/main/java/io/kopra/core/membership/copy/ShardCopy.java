@@ -233,7 +233,9 @@ final class ShardCopy {
             listedPage.deferRows();
         }
         page = listedPage;
-        Runnable loadPage = () -> listedPage.loadReplicas(() -> continuePage(listedPage));
+        Runnable loadPage = resync == null
+                ? () -> listedPage.loadReplicas(() -> continuePage(listedPage))
+                : () -> listedPage.loadLeadingReplicas(copier.getPageTailBytes(), () -> continuePage(listedPage));
         ShardLearner learner = copier.findLearner(shard);
         if (isPass()) {
             listedPage.startPass(Objects.requireNonNull(learner).getCursors());

@@ -17,7 +17,7 @@ import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.ZipStore;
 import io.kopra.core.proto.BackupChunk;
 import io.kopra.core.proto.MessageSequence;
-import io.kopra.core.transaction.GroupExport;
+import io.kopra.core.transaction.EncodedExport;
 import io.kopra.core.transaction.OutboxKeys;
 import io.kopra.core.transaction.RowSpace;
 import java.io.IOException;
@@ -195,11 +195,11 @@ public final class BackupFiles {
                 chunk.addTransactionRows(row);
             } else if (RowSpace.OUTBOX_MESSAGES.containsKey(key)) {
                 MessageSequence sequence = OutboxKeys.decodeSequence(key);
-                chunk.addMessages(GroupExport.exportOutboxMessage(
-                                row, receiverId -> isUndelivered.test(receiverId, sequence)))
+                chunk.addMessages(EncodedExport.convertOutboxMessage(
+                                row, receiverId -> isUndelivered.test(receiverId, sequence)).decodeMessage())
                         .setHasOutboxMessages(true);
             } else if (RowSpace.DEAD_LETTERS.containsKey(key)) {
-                chunk.addMessages(GroupExport.exportDeadLetter(row));
+                chunk.addMessages(EncodedExport.convertDeadLetter(row).decodeMessage());
             }
         }
         return chunk.setUsesQueues(chunk.getMarksCount() + chunk.getMessagesCount() > 0)

@@ -11,16 +11,12 @@ import io.kopra.api.Limits;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ExportGroup;
-import io.kopra.api.proto.ExportedMessage;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.KeyRange;
-import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.model.StoredMessages;
-import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.GroupCut;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.MessageSequence;
@@ -66,6 +62,9 @@ public final class GroupExport {
     private GroupChunk.Builder chunk = GroupChunk.newBuilder();
     private long byteCount;
     private int receiverCount;
+
+    /** A query has no reservation for decoded messages, which can take 25 times their encoded size. */
+    private boolean keepsMessagesEncoded;
 
     /** A group with no entry in {@code cutEpoch} is still at its cut. Epoch 0 reads the current rows. */
     public GroupExport(long cutEpoch, GroupState currentState, RowReader currentRows) {
@@ -140,14 +139,15 @@ public final class GroupExport {
         return spaces;
     }
 
-    /** Answers an {@code export_group} query. */
-    static GroupChunk exportChunk(ExportGroup query, GroupState currentState, RowReader currentRows) {
+    /** Answers an {@code export_group} query with an encoded {@link GroupChunk}. */
+    static ByteString exportChunk(ExportGroup query, GroupState currentState, RowReader currentRows) {
         GroupExport export = new GroupExport(query.getCutEpoch(), currentState, currentRows);
+        export.keepsMessagesEncoded = true;
         return query.getOmitsContents()
-                ? export.head
+                ? export.head.toByteString()
                 : export.readChunk(query.getPageToken(), _ -> false, _ -> {})
                         .mergeFrom(export.head)
-                        .build();
+                        .build().toByteString();
     }
 
     /** Returns a chunk with only the fields that describe the whole group. */
@@ -223,7 +223,7 @@ public final class GroupExport {
                 if (isFull() || startsNextChunk.test(slice.element())) {
                     return chunk.setNextPageToken(slice.element().getKey());
                 }
-                if (space == RowSpace.OUTBOX_MESSAGES || space == RowSpace.DEAD_LETTERS) {
+                if (!keepsMessagesEncoded && (space == RowSpace.OUTBOX_MESSAGES || space == RowSpace.DEAD_LETTERS)) {
                     messageHeapBytes +=
                             estimateMessageHeapBytes(space, slice.element().getValue());
                     requireBytes.accept(messageHeapBytes);
@@ -294,48 +294,19 @@ public final class GroupExport {
                 chunk.addMarks(MarkRows.decodeMark(RowSpace.decodeKey(row.getKey()), row.getValue()));
             case OUTBOX_MESSAGES -> {
                 MessageSequence sequence = OutboxKeys.decodeSequence(row.getKey());
-                addMessage(exportOutboxMessage(
+                addMessage(EncodedExport.convertOutboxMessage(
                         row,
                         groupId -> rows.containsKey(RowSpace.OUTBOX_DELIVERIES.encodeKey(
                                 OutboxKeys.encodeDeliveryKey(groupId, sequence)))));
             }
-            case DEAD_LETTERS -> addMessage(exportDeadLetter(row));
+            case DEAD_LETTERS -> addMessage(EncodedExport.convertDeadLetter(row));
             case TIMERS, TIMERS_ALTERNATE -> chunk.addTimerRows(RowSpace.decodeRow(row));
             default -> chunk.addTransactionRows(row);
         }
     }
 
-    private void addMessage(ExportedMessage message) {
-        receiverCount += Math.max(1, message.getUndelivered().getReceiverGroupIdsCount());
-        chunk.addMessages(message);
-    }
-
-    /** Converts a stored row of {@link RowSpace#OUTBOX_MESSAGES}, with the receivers that pass {@code isUndelivered}. */
-    public static ExportedMessage exportOutboxMessage(Row row, Predicate<String> isUndelivered) {
-        OutboxMessage stored = StoredMessages.parseMessage(OutboxMessage.parser(), row.getValue());
-        QueueMessage.Builder message = stored.getMessage().toBuilder().clearReceiverGroupIds();
-        stored.getMessage().getReceiverGroupIdsList().stream()
-                .filter(isUndelivered)
-                .forEach(message::addReceiverGroupIds);
-        return createMessage(stored.getAuthority())
-                .setSequence(RowSpace.decodeKey(row.getKey()))
-                .setShardGeneration(stored.getShardGeneration())
-                .setProposerId(stored.getProposerId())
-                .setUndelivered(message)
-                .build();
-    }
-
-    /** Converts a stored row of {@link RowSpace#DEAD_LETTERS}. */
-    public static ExportedMessage exportDeadLetter(Row row) {
-        StoredDeadLetter stored = StoredMessages.parseMessage(StoredDeadLetter.parser(), row.getValue());
-        return createMessage(stored.getAuthority())
-                .setDeadLetter(stored.getDeadLetter())
-                .build();
-    }
-
-    private static ExportedMessage.Builder createMessage(Authority authority) {
-        return ExportedMessage.newBuilder()
-                .setGroupPrefix(authority.getGroupPrefix())
-                .setIsPrivileged(authority.getIsPrivileged());
+    private void addMessage(EncodedExport message) {
+        receiverCount += Math.max(1, message.receiverCount());
+        chunk.addMessages(keepsMessagesEncoded ? message.createEncodedMessage() : message.decodeMessage());
     }
 }

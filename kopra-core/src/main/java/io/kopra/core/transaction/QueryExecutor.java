@@ -36,8 +36,7 @@ public final class QueryExecutor {
                 case SCAN_TIMERS -> TimerRows.getLiveRows(state).scanTimers(query.getScanTimers(), allRowSpaces);
                 case EXPORT_GROUP ->
                     QueryResult.newBuilder()
-                            .setValue(GroupExport.exportChunk(query.getExportGroup(), state, allRowSpaces)
-                                    .toByteString())
+                            .setValue(GroupExport.exportChunk(query.getExportGroup(), state, allRowSpaces))
                             .build();
                 case KIND_NOT_SET -> throw new IllegalArgumentException("query has no kind");
             };

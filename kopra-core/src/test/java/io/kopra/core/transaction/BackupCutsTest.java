@@ -34,7 +34,6 @@ import io.kopra.core.proto.EncodedQueueMessage;
 import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.proto.OutboxCleanup;
 import io.kopra.core.proto.StoredDeadLetter;
-import io.kopra.junit.KnownBug;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,12 +130,10 @@ class BackupCutsTest {
 
     /** A query has no reservation, so it may only copy the encoded message. */
     @Test
-    @KnownBug(name = "large_messages_fail_file_backup", failure = "allocatedBytes")
     void exportQueryKeepsADeadLetterEncoded() {
         int encodedBytes = storeDeadLetter(50_000).getSerializedSize();
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-        Supplier<ByteString> query = () -> GroupExport.exportChunk(ExportGroup.getDefaultInstance(), group.state, group)
-                .toByteString();
+        Supplier<ByteString> query = () -> GroupExport.exportChunk(ExportGroup.getDefaultInstance(), group.state, group);
         // The first call loads the classes.
         ByteString _ = query.get();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
@@ -279,7 +276,7 @@ class BackupCutsTest {
         GroupChunk.Builder merged = GroupChunk.newBuilder();
         ExportGroup.Builder query = ExportGroup.newBuilder().setCutEpoch(cutEpoch);
         do {
-            GroupChunk chunk = GroupExport.exportChunk(query.build(), group.state, group);
+            GroupChunk chunk = group.exportChunk(query.build());
             merged.mergeFrom(chunk);
             query.setPageToken(chunk.getNextPageToken());
         } while (!query.getPageToken().isEmpty());

@@ -162,7 +162,7 @@ class MessageGenerationsTest {
     }
 
     private static GroupChunk exportGroup(TestGroup group) {
-        return GroupExport.exportChunk(ExportGroup.getDefaultInstance(), group.state, group);
+        return group.exportChunk(ExportGroup.getDefaultInstance());
     }
 
     private static MessageSequence enqueueMessage(TestGroup group, long generation) {

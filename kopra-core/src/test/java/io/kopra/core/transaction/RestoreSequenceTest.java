@@ -41,7 +41,7 @@ class RestoreSequenceTest {
         Set<Integer> refusableIds = new HashSet<>();
 
         Snapshot createSnapshot() {
-            GroupChunk chunk = GroupExport.exportChunk(ExportGroup.getDefaultInstance(), sender.state, sender);
+            GroupChunk chunk = sender.exportChunk(ExportGroup.getDefaultInstance());
             assertThat(chunk.getNextPageToken()).isEqualTo(ByteString.EMPTY);
             return new Snapshot(chunk, HashMultiset.create(effects), Set.copyOf(refusableIds));
         }

@@ -366,7 +366,7 @@ class RestoredTransactionsTest {
                 ByteString.copyFromUtf8("sender"), OutboxKeys.encodeSequence(OutboxKeys.NO_SEQUENCE)));
         group.applyEvaluation(entry.buildAppend(Response.getDefaultInstance()));
 
-        assertThat(GroupExport.exportChunk(ExportGroup.getDefaultInstance(), group.state, group)
+        assertThat(group.exportChunk(ExportGroup.getDefaultInstance())
                         .getUsesQueues())
                 .isTrue();
     }

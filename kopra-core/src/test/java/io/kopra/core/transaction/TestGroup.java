@@ -7,6 +7,8 @@ import io.kopra.api.Procedure;
 import io.kopra.api.RowReader;
 import io.kopra.api.Transaction;
 import io.kopra.api.WriteBuffer;
+import io.kopra.api.proto.ExportGroup;
+import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.ProcedureState;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
@@ -16,6 +18,7 @@ import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.NodeSettings;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.GroupState;
@@ -141,6 +144,10 @@ public final class TestGroup implements RowReader {
                         .setLimit(Integer.MAX_VALUE)
                         .build())
                 .getRowsList();
+    }
+
+    GroupChunk exportChunk(ExportGroup query) {
+        return StoredMessages.parseMessage(GroupChunk.parser(), GroupExport.exportChunk(query, state, this));
     }
 
     @Override

@@ -2,6 +2,8 @@ package io.kopra.core.replica;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.environment.MemoryAccount;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
@@ -44,6 +46,10 @@ public final class BatchWriter {
 
     private final NodeRuntime runtime;
     private final ArrayDeque<Long> unsyncedSubmitNanos = new ArrayDeque<>();
+    /** Only its maximum applies, since other accounts have admitted the entries. */
+    private final MemoryAccount unwrittenMemory;
+
+    private final MemoryAccount redoMemory;
     private final ArrayDeque<BatchEnd> redoWindow = new ArrayDeque<>();
     private final long redoWindowBytes;
     private final StageHistogram syncDelays;
@@ -72,7 +78,6 @@ public final class BatchWriter {
     private long nextAgingNanos;
     private long walBytes;
     private long heapBytes;
-    private long unwrittenBytes;
     private long writeProgressNanos;
     private int unwrittenReplicaCount;
     private String storeStall = "";
@@ -84,6 +89,8 @@ public final class BatchWriter {
     /** Continues after batch {@code lastSequence}. Recovery replayed the WAL from {@code redoSequence}. */
     public BatchWriter(NodeRuntime runtime, long lastSequence, long redoSequence) {
         this.runtime = runtime;
+        unwrittenMemory = runtime.getAccount(MemoryUse.UNWRITTEN_BATCHES);
+        redoMemory = runtime.getAccount(MemoryUse.REDO_WINDOW);
         this.redoSequence = redoSequence;
         syncDelays = runtime.stages().getHistogram("wal_sync");
         applyDelays = runtime.stages().getHistogram("store_apply");
@@ -146,7 +153,7 @@ public final class BatchWriter {
 
     /** A full backlog refuses every write, so the node does not wait until its store counts as stuck. */
     private boolean isStoreBlocked() {
-        return unwrittenBytes > 0
+        return unwrittenMemory.getUsedBytes() > 0
                 && isBacklogged()
                 && runtime.getNowNanos() - writeProgressNanos
                         > runtime.intervals().leaseNanos();
@@ -184,14 +191,14 @@ public final class BatchWriter {
 
     /** Returns whether storage is so far behind that no more entries may be added. */
     public boolean isBacklogged() {
-        return unwrittenBytes + getOpenBytes() + entryOverheadBytes
-                > runtime.settings().capacity().maxBufferedBytes();
+        return unwrittenMemory.getUsedBytes() + getOpenBytes() + entryOverheadBytes
+                > unwrittenMemory.getMaxBytes();
     }
 
     /** Returns whether bulk transfers must wait, so that the bytes in flight never make the storage {@link #isBacklogged}. */
     public boolean isBehind() {
-        return unwrittenBytes + getOpenBytes() + entryOverheadBytes
-                > runtime.settings().capacity().maxBufferedBytes() / 4;
+        return unwrittenMemory.getUsedBytes() + getOpenBytes() + entryOverheadBytes
+                > unwrittenMemory.getMaxBytes() / 4;
     }
 
     /** Counts a replica whose first unwritten effects are in the open batch. */
@@ -350,8 +357,8 @@ public final class BatchWriter {
         overlayBytes = 0;
         unwrittenReplicaCount = 0;
         long submitNanos = runtime.getNowNanos();
-        writeProgressNanos = unwrittenBytes == 0 ? submitNanos : writeProgressNanos;
-        unwrittenBytes += backlogBytes;
+        writeProgressNanos = unwrittenMemory.getUsedBytes() == 0 ? submitNanos : writeProgressNanos;
+        unwrittenMemory.addBytes(backlogBytes);
         unsyncedSubmitNanos.add(submitNanos);
         advanceRedoWindow(sequence, batchBytes, batchHeapBytes);
         advanceAgedSequence(sequence);
@@ -365,7 +372,7 @@ public final class BatchWriter {
             afterSync.forEach(Runnable::run);
         };
         Runnable onWritten = () -> {
-            unwrittenBytes -= backlogBytes;
+            unwrittenMemory.addBytes(-backlogBytes);
             writeProgressNanos = runtime.getNowNanos();
             applyDelays.recordDelay(writeProgressNanos - submitNanos);
             writtenSequence = sequence;
@@ -390,8 +397,9 @@ public final class BatchWriter {
         redoWindow.add(new BatchEnd(sequence, walBytes, heapBytes));
         while (walBytes - redoWindow.element().walBytes() > redoWindowBytes
                 || heapBytes - redoWindow.element().heapBytes()
-                        > runtime.settings().capacity().maxBufferedBytes()) {
+                        > redoMemory.getLimitBytes()) {
             expiredSequence = Math.max(expiredSequence, redoWindow.remove().sequence());
         }
+        redoMemory.setUsedBytes(heapBytes - redoWindow.element().heapBytes());
     }
 }

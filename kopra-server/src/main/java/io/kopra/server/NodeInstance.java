@@ -11,8 +11,8 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.DataLossHandler;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.MemoryPool;
-import io.kopra.core.model.NodeSettings.Capacity;
 import io.kopra.core.model.NodeSettings;
+import io.kopra.core.model.NodeSettings.Capacity;
 import io.kopra.core.node.Node;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.runtime.Intervals;
@@ -77,7 +77,8 @@ final class NodeInstance {
     private final LocalClockTrust localClockTrust;
     private final MappedSyncWatermark syncWatermark;
     private final Reactor reactor;
-    private final Capacity capacity = Capacity.computeForHeap(Runtime.getRuntime().maxMemory());
+    private final Capacity capacity =
+            Capacity.computeForHeap(Runtime.getRuntime().maxMemory());
     private final MemoryPool memory = new MemoryPool(capacity);
     private final PeerNetwork network;
     private final DiskStorage storage;

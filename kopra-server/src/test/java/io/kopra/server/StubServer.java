@@ -131,7 +131,8 @@ public final class StubServer implements AutoCloseable {
             }
         };
         FrameReceiver receiver = new FrameReceiver(frames::add, () -> CLUSTER_ID);
-        network = new PeerNetwork(reactor, ioThreads, dialer, receiver, traffic, new MemoryPool(Capacity.computeForHeap(1 << 30)));
+        network = new PeerNetwork(
+                reactor, ioThreads, dialer, receiver, traffic, new MemoryPool(Capacity.computeForHeap(1 << 30)));
         rpcServer = new RpcServer(
                 address, sslContext, ioThreads, new RpcServer.Services(kopraService, admin, network, Set::of), limits);
         reactor.start(() -> Long.MAX_VALUE);

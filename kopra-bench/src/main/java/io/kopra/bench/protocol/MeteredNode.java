@@ -95,7 +95,7 @@ final class MeteredNode implements Workers {
                 new HeapSyncWatermark(),
                 network,
                 this,
- new MemoryPool(settings.capacity()),
+                new MemoryPool(settings.capacity()),
                 reason -> {
                     throw new IllegalStateException(reason);
                 });

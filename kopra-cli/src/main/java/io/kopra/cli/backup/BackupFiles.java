@@ -196,7 +196,8 @@ public final class BackupFiles {
             } else if (RowSpace.OUTBOX_MESSAGES.containsKey(key)) {
                 MessageSequence sequence = OutboxKeys.decodeSequence(key);
                 chunk.addMessages(EncodedExport.convertOutboxMessage(
-                                row, receiverId -> isUndelivered.test(receiverId, sequence)).decodeMessage())
+                                        row, receiverId -> isUndelivered.test(receiverId, sequence))
+                                .decodeMessage())
                         .setHasOutboxMessages(true);
             } else if (RowSpace.DEAD_LETTERS.containsKey(key)) {
                 chunk.addMessages(EncodedExport.convertDeadLetter(row).decodeMessage());

@@ -18,7 +18,11 @@ public record ReplyQueues(ReplyQueue live, ReplyQueue liveLarge, ReplyQueue back
                 createQueue(runtime, messenger, liveBudget, Lane.LIVE, ReplyQueue.MAX_PEER_BYTES / 2),
                 createQueue(runtime, messenger, liveBudget, Lane.BULK, ReplyQueue.MAX_PEER_BYTES / 2),
                 createQueue(
-                        runtime, messenger, new ByteBudget(runtime.getAccount(MemoryUse.BACKGROUND_REPLIES)), Lane.BULK, ReplyQueue.MAX_PEER_BYTES / 4));
+                        runtime,
+                        messenger,
+                        new ByteBudget(runtime.getAccount(MemoryUse.BACKGROUND_REPLIES)),
+                        Lane.BULK,
+                        ReplyQueue.MAX_PEER_BYTES / 4));
     }
 
     private static ReplyQueue createQueue(

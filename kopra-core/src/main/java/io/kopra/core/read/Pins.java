@@ -129,7 +129,8 @@ final class Pins {
         }
         long addedBytes = countBytes(replica.copyUnwrittenEffects());
         // One large transaction must not use up the room for the groups that always have small unwritten effects.
-        long maxBytes = addedBytes <= SMALL_EFFECTS_BYTES ? effectsMemory.getMaxBytes() : effectsMemory.getLimitBytes() / 2;
+        long maxBytes =
+                addedBytes <= SMALL_EFFECTS_BYTES ? effectsMemory.getMaxBytes() : effectsMemory.getLimitBytes() / 2;
         return hasFreeSlot(call) && (addedBytes == 0 || effectsMemory.getUsedBytes() + addedBytes <= maxBytes);
     }
 

@@ -191,14 +191,12 @@ public final class BatchWriter {
 
     /** Returns whether storage is so far behind that no more entries may be added. */
     public boolean isBacklogged() {
-        return unwrittenMemory.getUsedBytes() + getOpenBytes() + entryOverheadBytes
-                > unwrittenMemory.getMaxBytes();
+        return unwrittenMemory.getUsedBytes() + getOpenBytes() + entryOverheadBytes > unwrittenMemory.getMaxBytes();
     }
 
     /** Returns whether bulk transfers must wait, so that the bytes in flight never make the storage {@link #isBacklogged}. */
     public boolean isBehind() {
-        return unwrittenMemory.getUsedBytes() + getOpenBytes() + entryOverheadBytes
-                > unwrittenMemory.getMaxBytes() / 4;
+        return unwrittenMemory.getUsedBytes() + getOpenBytes() + entryOverheadBytes > unwrittenMemory.getMaxBytes() / 4;
     }
 
     /** Counts a replica whose first unwritten effects are in the open batch. */
@@ -396,8 +394,7 @@ public final class BatchWriter {
         heapBytes += batchHeapBytes;
         redoWindow.add(new BatchEnd(sequence, walBytes, heapBytes));
         while (walBytes - redoWindow.element().walBytes() > redoWindowBytes
-                || heapBytes - redoWindow.element().heapBytes()
-                        > redoMemory.getLimitBytes()) {
+                || heapBytes - redoWindow.element().heapBytes() > redoMemory.getLimitBytes()) {
             expiredSequence = Math.max(expiredSequence, redoWindow.remove().sequence());
         }
         redoMemory.setUsedBytes(heapBytes - redoWindow.element().heapBytes());

@@ -75,9 +75,7 @@ public final class ReplicaCache {
 
         writer = new ReplicaWriter(runtime, batches, headers, recovered.interleavedRuns());
         tails = new HeapTails(
-                topology.getMemberId(),
-                incarnation,
-runtime.environment().memory());
+                topology.getMemberId(), incarnation, runtime.environment().memory());
         tailLoader = new TailLoader(runtime, tails, topology::isDiskVerified);
         evictor = new ReplicaEvictor(runtime, batches, replicas, writer, tails);
         for (Replica replica : recovered.dirtyReplicas()) {

@@ -99,7 +99,8 @@ public final class CallTable {
         long byteCount = memory.getUsedBytes();
         // Small calls ignore the pool's limit, so that large ones cannot stop them.
         long maxBytes = pending.getHeapBytes() < MIN_LARGE_CALL_BYTES ? memory.getMaxBytes() : memory.getLimitBytes();
-        if (pending.isForSystemGroup() && systemByteCount - pending.getHeapBytes() < memory.getMaxBytes() / RESERVE_DIVISOR) {
+        if (pending.isForSystemGroup()
+                && systemByteCount - pending.getHeapBytes() < memory.getMaxBytes() / RESERVE_DIVISOR) {
             return false;
         }
         if (replicas.isBacklogged()

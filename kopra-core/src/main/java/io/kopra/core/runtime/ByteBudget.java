@@ -47,7 +47,8 @@ public final class ByteBudget {
         }
         isGranting = true;
         while (!waiters.isEmpty()
-                && (account.getUsedBytes() == 0 || account.getUsedBytes() + waiters.element().byteCount() <= account.getLimitBytes())) {
+                && (account.getUsedBytes() == 0
+                        || account.getUsedBytes() + waiters.element().byteCount() <= account.getLimitBytes())) {
             Waiter waiter = waiters.remove();
             waiter.onGranted().accept(new Reservation(waiter.byteCount()));
         }

@@ -147,7 +147,8 @@ public final class GroupExport {
                 ? export.head.toByteString()
                 : export.readChunk(query.getPageToken(), _ -> false, _ -> {})
                         .mergeFrom(export.head)
-                        .build().toByteString();
+                        .build()
+                        .toByteString();
     }
 
     /** Returns a chunk with only the fields that describe the whole group. */

@@ -65,7 +65,9 @@ public final class InboundStreams {
         this.batches = batches;
         this.replicas = replicas;
         this.pacer = pacer;
-        budgets = new ChunkReceiver.Budgets(new ByteBudget(runtime.getAccount(MemoryUse.RECEIVED_CHUNKS)), new ByteBudget(runtime.getAccount(MemoryUse.DECODED_CHUNKS)));
+        budgets = new ChunkReceiver.Budgets(
+                new ByteBudget(runtime.getAccount(MemoryUse.RECEIVED_CHUNKS)),
+                new ByteBudget(runtime.getAccount(MemoryUse.DECODED_CHUNKS)));
     }
 
     /** {@code request} has no id and no kind. */

@@ -21,7 +21,14 @@ class ReplyQueueTest implements Clock {
     private final Intervals intervals = Intervals.fromTiming(NodeSettings.Timing.DEFAULT);
     private final long[] linkBytes = new long[10];
     private final ReplyQueue queue = new ReplyQueue(
-            timers, this, intervals, new ByteBudget(40 * MIB), MemoryAccount.createDetached(40 * MIB), 40 * MIB, 4 * MIB, memberId -> linkBytes[memberId]);
+            timers,
+            this,
+            intervals,
+            new ByteBudget(40 * MIB),
+            MemoryAccount.createDetached(40 * MIB),
+            40 * MIB,
+            4 * MIB,
+            memberId -> linkBytes[memberId]);
     private final List<ReplyQueue.Permit> permits = new ArrayList<>();
     private int droppedCount;
     private long nowNanos = 1;

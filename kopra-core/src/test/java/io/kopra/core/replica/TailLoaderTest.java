@@ -39,7 +39,15 @@ class TailLoaderTest implements Clock, Workers, Storage, StoreSnapshot {
     private final NodeSettings.Capacity capacity = NodeSettings.Capacity.computeForHeap(345 << 20);
     private final NodeRuntime runtime = new NodeRuntime(
             new NodeSettings("a1", "a1:1", NodeSettings.Timing.DEFAULT, capacity, NodeSettings.ReadPolicy.ADAPTIVE),
-            new Environment(this, new Random(1), this, new HeapSyncWatermark(), (_, _, _) -> {}, this, new MemoryPool(capacity), _ -> {}));
+            new Environment(
+                    this,
+                    new Random(1),
+                    this,
+                    new HeapSyncWatermark(),
+                    (_, _, _) -> {},
+                    this,
+                    new MemoryPool(capacity),
+                    _ -> {}));
     private final HeapTails tails = new HeapTails(1, 1, runtime.environment().memory());
     private long nowNanos = 1;
 

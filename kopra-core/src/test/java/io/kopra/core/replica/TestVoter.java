@@ -60,7 +60,7 @@ public final class TestVoter {
                     new HeapSyncWatermark(),
                     createUnusable(Network.class),
                     createUnusable(Workers.class),
- new MemoryPool(NodeSettings.Capacity.computeForHeap(1 << 30)),
+                    new MemoryPool(NodeSettings.Capacity.computeForHeap(1 << 30)),
                     _ -> {}));
     public final Topology topology = new Topology(SHARD_MAP, 1, 0, List.of(), 1);
     public final BatchWriter batches = new BatchWriter(runtime, 0, 1);

@@ -133,7 +133,8 @@ class BackupCutsTest {
     void exportQueryKeepsADeadLetterEncoded() {
         int encodedBytes = storeDeadLetter(50_000).getSerializedSize();
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-        Supplier<ByteString> query = () -> GroupExport.exportChunk(ExportGroup.getDefaultInstance(), group.state, group);
+        Supplier<ByteString> query =
+                () -> GroupExport.exportChunk(ExportGroup.getDefaultInstance(), group.state, group);
         // The first call loads the classes.
         ByteString _ = query.get();
         long startBytes = threads.getCurrentThreadAllocatedBytes();

@@ -366,8 +366,7 @@ class RestoredTransactionsTest {
                 ByteString.copyFromUtf8("sender"), OutboxKeys.encodeSequence(OutboxKeys.NO_SEQUENCE)));
         group.applyEvaluation(entry.buildAppend(Response.getDefaultInstance()));
 
-        assertThat(group.exportChunk(ExportGroup.getDefaultInstance())
-                        .getUsesQueues())
+        assertThat(group.exportChunk(ExportGroup.getDefaultInstance()).getUsesQueues())
                 .isTrue();
     }
 

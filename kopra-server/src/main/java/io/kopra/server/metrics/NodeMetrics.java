@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.StageDelays;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.runtime.StageHistogram;
 import io.kopra.server.security.NodeTls;
@@ -74,6 +75,13 @@ public final class NodeMetrics implements AutoCloseable {
         registerGauge("pending.moves", () -> ShardMaps.countPendingMoves(monitor.getShardMap()));
         registerGauge("cluster.version", () -> monitor.getStatus().getClusterVersion());
         registerGauge("highest.cluster.version", () -> monitor.getStatus().getHighestClusterVersion());
+        for (MemoryUse use : MemoryUse.values()) {
+            Gauge.builder(
+                            "kopra.memory.pool.bytes",
+                            () -> monitor.getStatus().getMemoryBytesOrDefault(use.getName(), 0))
+                    .tag("account", use.getName())
+                    .register(registry);
+        }
         Gauge.builder("kopra.release", () -> 1).tag("release", Release.NAME).register(registry);
         registry.getPrometheusRegistry().register(this::collectStageDelays);
         peerGauges = List.of(

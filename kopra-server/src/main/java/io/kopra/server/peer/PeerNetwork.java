@@ -53,7 +53,12 @@ public final class PeerNetwork implements Network {
     private long lastIdleCheckNanos = System.nanoTime();
 
     public PeerNetwork(
-            Reactor reactor, IoThreads ioThreads, PeerDialer dialer, FrameReceiver receiver, TrafficCounters counters, MemoryPool memory) {
+            Reactor reactor,
+            IoThreads ioThreads,
+            PeerDialer dialer,
+            FrameReceiver receiver,
+            TrafficCounters counters,
+            MemoryPool memory) {
         largeFrameBudget = new ByteBudget(memory.getAccount(MemoryUse.RECEIVED_FRAMES));
         unsentFrames = new UnsentFrames(memory.getAccount(MemoryUse.UNSENT_FRAMES));
         this.reactor = reactor;

@@ -38,8 +38,9 @@ final class UnsentFrames {
     void updateAccount() {
         if (!backloggedLinks.isEmpty()) {
             backloggedLinks.removeIf(link -> link.countQueuedBytes() < MIN_BACKLOG_BYTES);
-            account.setUsedBytes(
-                    backloggedLinks.stream().mapToLong(PeerLink::countQueuedBytes).sum());
+            account.setUsedBytes(backloggedLinks.stream()
+                    .mapToLong(PeerLink::countQueuedBytes)
+                    .sum());
         }
     }
 }

@@ -145,11 +145,11 @@ final class RunningCall implements Transaction {
 
     /** Returns whether the method that has called {@link CancellationChecks} is on the stack twice. */
     private static boolean isInRecursiveMethod() {
-        List<String> methods = STACK_WALKER.walk(frames -> frames.dropWhile(frame ->
-                        frame.getDeclaringClass() == RunningCall.class
+        List<String> methods =
+                STACK_WALKER.walk(frames -> frames.dropWhile(frame -> frame.getDeclaringClass() == RunningCall.class
                                 || frame.getDeclaringClass() == CancellationChecks.class)
-                .map(frame -> frame.getClassName() + "." + frame.getMethodName() + frame.getDescriptor())
-                .toList());
+                        .map(frame -> frame.getClassName() + "." + frame.getMethodName() + frame.getDescriptor())
+                        .toList());
         return methods.lastIndexOf(methods.getFirst()) > 0;
     }
 

@@ -24,7 +24,12 @@ class PeerMemoryTest {
         Reactor reactor = new Reactor(Duration.ZERO, Throwable::printStackTrace);
         try (IoThreads ioThreads = new IoThreads(1)) {
             PeerNetwork network = new PeerNetwork(
-                    reactor, ioThreads, null, new FrameReceiver(_ -> {}, () -> ""), new TrafficCounters(), new MemoryPool(SMALLEST_CAPACITY));
+                    reactor,
+                    ioThreads,
+                    null,
+                    new FrameReceiver(_ -> {}, () -> ""),
+                    new TrafficCounters(),
+                    new MemoryPool(SMALLEST_CAPACITY));
             long queuedBytes = 0;
             for (int port = 1; port <= 64; port++) {
                 String address = "127.0.0.1:" + port;
@@ -35,8 +40,7 @@ class PeerMemoryTest {
 
             assertThat(queuedBytes)
                     .as("bytes of the frames that wait for all peers")
-                    .isLessThan(3
-                            * SMALLEST_CAPACITY.maxBufferedBytes());
+                    .isLessThan(3 * SMALLEST_CAPACITY.maxBufferedBytes());
         } finally {
             reactor.cancelStart();
         }

@@ -294,7 +294,8 @@ final class CopyPage {
     private void loadSlice(List<String> groupIds, int maxTailCount, long freeTailBytes, Runnable onLoaded) {
         int endIndex = 0;
         for (int tailCount = 0; endIndex < groupIds.size() && tailCount < maxTailCount; endIndex++) {
-            tailCount += Objects.requireNonNull(groups.get(groupIds.get(endIndex))).hasListedTail() ? 1 : 0;
+            tailCount +=
+                    Objects.requireNonNull(groups.get(groupIds.get(endIndex))).hasListedTail() ? 1 : 0;
         }
         List<String> sliceIds = groupIds.subList(0, endIndex);
         List<String> laterIds = groupIds.subList(endIndex, groupIds.size());
@@ -305,7 +306,11 @@ final class CopyPage {
             if (laterIds.isEmpty()) {
                 onLoaded.run();
             } else if (tailBytes < freeTailBytes) {
-                loadSlice(laterIds, tailBytes == 0 ? 2 * maxTailCount : MIN_TAILS_PER_SLICE, freeTailBytes - tailBytes, onLoaded);
+                loadSlice(
+                        laterIds,
+                        tailBytes == 0 ? 2 * maxTailCount : MIN_TAILS_PER_SLICE,
+                        freeTailBytes - tailBytes,
+                        onLoaded);
             } else {
                 nextKey = StoreKeys.createGroupKey(shard, laterIds.getFirst());
                 laterIds.forEach(groups::remove);

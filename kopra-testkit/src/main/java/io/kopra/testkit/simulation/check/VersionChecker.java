@@ -28,7 +28,8 @@ import java.util.Objects;
 /** Checks that no build meets the data of a cluster version that it lacks, and that no disk has such data without its label. */
 public final class VersionChecker implements ClusterObserver {
     private static final String CHECK = "cluster version";
-    private static final String TIMER_REFUSAL = ClusterVersionGate.describeRequirement(ClusterVersions.TIMERS, "A timer");
+    private static final String TIMER_REFUSAL =
+            ClusterVersionGate.describeRequirement(ClusterVersions.TIMERS, "A timer");
     private static final int CONVERGENCE_TIMEOUT_LEASES = 40;
 
     /** The highest version of the frames that each member's current process has received. */

@@ -65,7 +65,9 @@ final class ActionGenerator {
         List<TimerChange> timerChanges = new ArrayList<>();
         // Before the finalization of an upgrade, a message that schedules a timer would become a dead letter.
         int minChainLength = cluster.getInitialBuild().highest() < ClusterVersions.TIMERS ? MAX_CHAIN_LENGTH : 1;
-        for (probability = timerProbability; chainLength >= minChainLength && random.drawChance(probability); probability = 0.3) {
+        for (probability = timerProbability;
+                chainLength >= minChainLength && random.drawChance(probability);
+                probability = 0.3) {
             timerChanges.add(drawTimerChange(chainLength - 1));
         }
         return registry.registerAction(new Action(

@@ -150,8 +150,14 @@ final class MemberMonitor {
                 relayId, Lane.CONTROL, MembershipMessage.newBuilder().setIndirectProbe(probe)));
     }
 
-    /** Returns the answering member whose direct link has not failed for the longest time, or the first if none answers. */
+    /**
+     * Returns the answering member whose direct link has not failed for the longest time, or the first if none answers. This node
+     * is the relay of its own subtree, so one is left if all others have failed.
+     */
     private int chooseRelayId(List<Member> subtree) {
+        if (subtree.stream().anyMatch(member -> member.getMemberId() == topology.getMemberId())) {
+            return topology.getMemberId();
+        }
         return subtree.stream()
                 .map(Member::getMemberId)
                 .filter(memberId -> !getView(memberId).isSilent)

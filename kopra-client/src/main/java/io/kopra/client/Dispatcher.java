@@ -292,9 +292,8 @@ final class Dispatcher implements NodeEndpoint.Listener {
                 || (local != null && !local.getRedirect().getIsStarting() && sendIfUsable(local, operation))) {
             return;
         }
-        // Connecting to all at once measures their distance, finds the dead ones in parallel, and notices a recovery.
         List<NodeEndpoint> endpoints = router.listCandidates(route);
-        endpoints.forEach(NodeEndpoint::connectIfDue);
+        router.connectCandidates(endpoints, operation.failedEndpoints);
         endpoints.forEach(NodeEndpoint::probeIfIdle);
         if (!operation.failedEndpoints.isEmpty()) {
             // A partition may have cut the idle connections too, and a commit written to one would be undecided.

@@ -44,6 +44,9 @@ final class NodeEndpoint implements BatchStream.Listener {
     /** Larger requests use their own connection, where they delay neither small requests nor probes. */
     static final int MAX_SMALL_REQUEST_BYTES = 256 << 10;
 
+    /** A node ends an idle read-only transaction after 10 minutes, so closing the connection then ends none. */
+    private static final long REMOTE_IDLE_NANOS = TimeUnit.MINUTES.toNanos(11);
+
     private final String address;
     private final ChannelFactory channels;
     private final FlushScheduler flushScheduler;
@@ -68,12 +71,21 @@ final class NodeEndpoint implements BatchStream.Listener {
     private long lastAnswerNanos;
     private long roundTripNanos = Long.MAX_VALUE;
     private Redirect redirect = Redirect.getDefaultInstance();
+    private SiteDistance siteDistance = new SiteDistance();
+    private boolean isRemote;
+    private boolean hasRecentOperation;
 
     NodeEndpoint(String address, ChannelFactory channels, FlushScheduler flushScheduler, Listener listener) {
         this.address = address;
         this.channels = channels;
         this.flushScheduler = flushScheduler;
         this.listener = listener;
+    }
+
+    /** An unused connection to a node that {@code isRemote} is closed. */
+    void setSite(SiteDistance siteDistance, boolean isRemote) {
+        this.siteDistance = siteDistance;
+        this.isRemote = isRemote;
     }
 
     /** Returns why the node is suspected, or null if it is not. */
@@ -95,6 +107,15 @@ final class NodeEndpoint implements BatchStream.Listener {
     /** Returns the shorter round trip of the last two probes, or {@code Long.MAX_VALUE} before the first. */
     long getRoundTripNanos() {
         return Math.min(roundTripNanos, previousRoundTripNanos);
+    }
+
+    /** Like {@link #getRoundTripNanos}, or that of the node's site if it has no connection. */
+    long estimateRoundTripNanos() {
+        return hasAnswered || isSiteDistanceUnknown() ? getRoundTripNanos() : siteDistance.roundTripNanos;
+    }
+
+    boolean isSiteDistanceUnknown() {
+        return siteDistance.roundTripNanos == SiteDistance.UNKNOWN;
     }
 
     /** Returns the node's latest redirect. Whoever relies on it calls {@link #probeIfIdle}. */
@@ -171,6 +192,7 @@ final class NodeEndpoint implements BatchStream.Listener {
 
     void sendOperation(Operation operation) {
         BatchStream stream = getMainStream();
+        hasRecentOperation = true;
         if (operation.byteCount > MAX_SMALL_REQUEST_BYTES) {
             if (bulkStream == null) {
                 bulkStream = openStream(StreamKind.STREAM_KIND_CLIENT_BULK);
@@ -201,6 +223,7 @@ final class NodeEndpoint implements BatchStream.Listener {
         if (stream.equals(mainStream)) {
             silentTickCount = 0;
             sendTimedProbe(stream);
+            scheduleIdleCheck(stream);
         }
     }
 
@@ -217,6 +240,7 @@ final class NodeEndpoint implements BatchStream.Listener {
                 previousRoundTripNanos = roundTripNanos;
                 roundTripNanos = lastAnswerNanos - probeNanos;
                 minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
+                siteDistance.roundTripNanos = getRoundTripNanos();
             }
             listener.handleShardMapVersion(stream, batch.getShardMapVersion());
         }
@@ -259,6 +283,9 @@ final class NodeEndpoint implements BatchStream.Listener {
     }
 
     private void recordSuspicion(String cause) {
+        if (suspicionCause == null) {
+            siteDistance.roundTripNanos = SiteDistance.UNKNOWN;
+        }
         suspicionCause = cause;
         suspicionNanos = System.nanoTime();
     }
@@ -270,6 +297,23 @@ final class NodeEndpoint implements BatchStream.Listener {
             scheduleTick();
         }
         return mainStream;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // A check ends with its stream.
+    private void scheduleIdleCheck(BatchStream stream) {
+        hasRecentOperation = stream.hasOperations();
+        channels.getEventLoop().schedule(() -> closeIfIdle(stream), REMOTE_IDLE_NANOS, TimeUnit.NANOSECONDS);
+    }
+
+    private void closeIfIdle(BatchStream stream) {
+        if (!stream.equals(mainStream)) {
+            return;
+        }
+        if (isRemote && !hasRecentOperation && !isAwaitingNode(stream)) {
+            stream.closeStream("idle");
+        } else {
+            scheduleIdleCheck(stream);
+        }
     }
 
     private BatchStream openStream(StreamKind kind) {

@@ -25,10 +25,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Router {
     private static final Comparator<NodeEndpoint> NEAREST_FIRST =
-            Comparator.comparingLong(NodeEndpoint::getRoundTripNanos);
+            Comparator.comparingLong(NodeEndpoint::estimateRoundTripNanos);
 
     /** Keeps the clients from connecting to every node at once during an outage. */
     private static final int FALLBACK_COUNT = 8;
+
+    /** With more nodes, a failover connects to one other site and not to all, once their distances are known. */
+    private static final int MAX_SMALL_CLUSTER_NODES = 64;
 
     private static final long FALLBACK_ROTATION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -98,6 +101,7 @@ final class Router {
     private final String site;
     private final Function<String, NodeEndpoint> endpointFactory;
     private final Map<String, NodeEndpoint> endpointsByAddress = new HashMap<>();
+    private final Map<String, SiteDistance> distancesBySite = new HashMap<>();
     private final List<NodeEndpoint> seedEndpoints;
 
     /** The seeds and the members, in random order. Empty until the first shard map. */
@@ -140,6 +144,23 @@ final class Router {
                     .toList());
         }
         return endpoints;
+    }
+
+    /**
+     * Connects to {@code candidates}, which measures their distance, finds the dead ones in parallel, and notices a recovery. A large
+     * cluster stops at the first usable one in a site that is known to answer, since the client would otherwise reach every node.
+     */
+    void connectCandidates(List<NodeEndpoint> candidates, List<NodeEndpoint> failedEndpoints) {
+        for (NodeEndpoint endpoint : candidates) {
+            endpoint.connectIfDue();
+            if (endpointsByAddress.size() > MAX_SMALL_CLUSTER_NODES
+                    && !endpoint.isOutOfService()
+                    && !endpoint.isSiteDistanceUnknown()
+                    && !endpoint.getRedirect().getIsStarting()
+                    && !failedEndpoints.contains(endpoint)) {
+                return;
+            }
+        }
     }
 
     Collection<NodeEndpoint> getEndpoints() {
@@ -189,6 +210,8 @@ final class Router {
 
     private void addEndpoint(Route route, String nodeSite, String address) {
         NodeEndpoint endpoint = endpointsByAddress.computeIfAbsent(address, endpointFactory);
+        endpoint.setSite(
+                distancesBySite.computeIfAbsent(nodeSite, unused -> new SiteDistance()), !nodeSite.equals(site));
         route.endpointsBySite.put(nodeSite, endpoint);
         (nodeSite.equals(site) ? route.localEndpoints : route.remoteEndpoints).add(endpoint);
     }

@@ -50,6 +50,8 @@ final class FakeNode implements AutoCloseable {
     /** Responses wait this long, while probes are answered. */
     volatile long responseDelayMillis;
 
+    volatile boolean delaysProbes;
+
     /** The next connection for large requests passes nothing after its hello. */
     final AtomicBoolean dropsNextBulkStream = new AtomicBoolean();
 
@@ -122,7 +124,7 @@ final class FakeNode implements AutoCloseable {
             }
             if (isBroken) {
                 closeStream("scripted");
-            } else if (responseDelayMillis > 0 && answer.getResponsesCount() > 0) {
+            } else if (responseDelayMillis > 0 && (delaysProbes || answer.getResponsesCount() > 0)) {
                 var unused = eventLoop.schedule(
                         () -> sendFrame(FrameType.DATA, answer.build()), responseDelayMillis, TimeUnit.MILLISECONDS);
             } else if (!isSilent) {

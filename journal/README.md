@@ -118,6 +118,7 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [Erasing deleted data from a repository](backup-erasure.md)
 - [What an incremental backup may reuse](backup-pack-checks.md)
 - [Which caveats of the backup manual were bugs](backup-caveats.md)
+- [The change feed, and restoring a group to any time: not built](change-feed.md)
 
 ## Mail
 

@@ -1,6 +1,7 @@
 package io.kopra.cli.job;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.kopra.api.Shards;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ListedGroup;
 import io.kopra.backup.ClusterControl;
@@ -76,7 +77,8 @@ public final class JobRunner {
         List<String> groupIds = lister.listGroups(partition, ListGroupsRequest.getDefaultInstance()).stream()
                 .filter(group -> !group.getIsAbsent() || group.getLastPosition() > group.getCommitPosition())
                 .map(ListedGroup::getGroupId)
-                .filter(id -> id.startsWith(caller.job().task().groupPrefix()) && !id.equals(JobStore.GROUP_ID))
+                .filter(id -> id.startsWith(caller.job().task().groupPrefix()))
+                .filter(id -> !id.startsWith(Shards.SYSTEM_GROUP_PREFIX) && !id.equals(JobStore.GROUP_ID))
                 .filter(id -> previous == null || previous.failures().containsKey(id))
                 .toList();
         Map<String, String> failures = new ConcurrentHashMap<>();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.gson.JsonObject;
 import io.kopra.api.Counters;
 import io.kopra.api.Key;
+import io.kopra.api.Shards;
 import io.kopra.cli.Cli;
 import io.kopra.client.ReadMode;
 import io.kopra.embedded.EmbeddedKopra;
@@ -78,6 +79,17 @@ class JobTest {
         cli.runJson("job", "delete", "first").requireSuccess();
         cli.runJson(RUN).requireSuccess();
         assertThat(readCount("user/a")).isEqualTo(6);
+    }
+
+    @Test
+    void emptyPrefixOmitsTheClustersOwnGroups() {
+        String jarGroupId = Shards.JAR_GROUP_PREFIX + "0".repeat(64);
+        cli.runJson("put", jarGroupId, "chunk", "x").requireSuccess();
+        cli.runJson("put", "user/a", "name", "x").requireSuccess();
+
+        cli.runJson("job", "run", "all", "--procedure", CountingProcedure.NAME, "--group-prefix", "").requireSuccess();
+
+        assertThat(List.of("user/a", jarGroupId, JobStore.GROUP_ID)).map(this::readCount).containsExactly(3L, 0L, 0L);
     }
 
     @Test

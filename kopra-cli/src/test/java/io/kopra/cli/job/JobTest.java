@@ -87,9 +87,12 @@ class JobTest {
         cli.runJson("put", jarGroupId, "chunk", "x").requireSuccess();
         cli.runJson("put", "user/a", "name", "x").requireSuccess();
 
-        cli.runJson("job", "run", "all", "--procedure", CountingProcedure.NAME, "--group-prefix", "").requireSuccess();
+        cli.runJson("job", "run", "all", "--procedure", CountingProcedure.NAME, "--group-prefix", "")
+                .requireSuccess();
 
-        assertThat(List.of("user/a", jarGroupId, JobStore.GROUP_ID)).map(this::readCount).containsExactly(3L, 0L, 0L);
+        assertThat(List.of("user/a", jarGroupId, JobStore.GROUP_ID))
+                .map(this::readCount)
+                .containsExactly(3L, 0L, 0L);
     }
 
     @Test

@@ -37,7 +37,7 @@ record DecodedEntry(
         long ledgerActionId,
         long commitId,
         @Nullable Row addedDeadLetter,
-        @Nullable ByteString removedDeadLetterId,
+        List<ByteString> removedDeadLetterIds,
         boolean removesAllDeadLetters) {
     static DecodedEntry decodeEntry(Entry entry) {
         RowSpace userSpace = RowSpace.getUserSpace(entry.getState());
@@ -48,7 +48,7 @@ record DecodedEntry(
         long ledgerActionId = 0;
         long commitId = 0;
         Row addedDeadLetter = null;
-        ByteString removedDeadLetterId = null;
+        List<ByteString> removedDeadLetterIds = new ArrayList<>();
         boolean removesAllDeadLetters = false;
         try {
             for (Mutation stored : Effects.parseFrom(entry.getEffects()).getMutationsList()) {
@@ -78,7 +78,7 @@ record DecodedEntry(
                 } else if (RowSpace.DEAD_LETTERS.containsMutation(stored) && stored.hasDeleteRange()) {
                     removesAllDeadLetters = true;
                 } else if (RowSpace.DEAD_LETTERS.containsMutation(stored)) {
-                    removedDeadLetterId = RowSpace.decodeKey(stored.getDelete());
+                    removedDeadLetterIds.add(RowSpace.decodeKey(stored.getDelete()));
                 }
             }
         } catch (InvalidProtocolBufferException exception) {
@@ -92,7 +92,7 @@ record DecodedEntry(
                 ledgerActionId,
                 commitId,
                 addedDeadLetter,
-                removedDeadLetterId,
+                removedDeadLetterIds,
                 removesAllDeadLetters);
     }
 

@@ -271,12 +271,18 @@ final class GroupHistory {
 
     private void checkDeadLetters(HistoryNode node, DecodedEntry entry, @Nullable CommitRequest commit) {
         GroupVersion previous = getVersion(node.getParent());
-        ByteString resolvedId = commit != null && commit.hasResolveDeadLetter()
-                ? commit.getResolveDeadLetter().getDeadLetterId()
-                : null;
-        boolean isErasure = commit == null && previous.state().getIsDeleted();
+        List<ByteString> resolvedIds = commit != null && commit.hasResolveDeadLetter()
+                ? List.of(commit.getResolveDeadLetter().getDeadLetterId())
+                : List.of();
+        boolean isErasure = commit == null
+                && previous.state().getIsDeleted()
+                && entry.removedDeadLetterIds().stream()
+                        .map(previous.deadLetters()::get)
+                        .allMatch(deadLetter -> deadLetter != null
+                                && queueChecker.wasDeleted(DecodedEntry.decodeDeadLetter(deadLetter)
+                                        .getSenderGroupId()));
         requireTrue(
-                isErasure || Objects.equals(entry.removedDeadLetterId(), resolvedId),
+                isErasure || entry.removedDeadLetterIds().equals(resolvedIds),
                 "dead letter",
                 "Position %d of %s does not remove exactly the dead letter that it resolves",
                 node.position,

@@ -62,9 +62,7 @@ record GroupVersion(
         if (entry.removesAllDeadLetters()) {
             deadLetterMutations.add(Mutations.createDeleteRange(KeyRanges.ALL_KEYS));
         }
-        if (entry.removedDeadLetterId() != null) {
-            deadLetterMutations.add(Mutations.createDelete(entry.removedDeadLetterId()));
-        }
+        entry.removedDeadLetterIds().forEach(id -> deadLetterMutations.add(Mutations.createDelete(id)));
         if (entry.addedDeadLetter() != null) {
             deadLetterMutations.add(
                     Mutation.newBuilder().setPut(entry.addedDeadLetter()).build());

@@ -7,8 +7,10 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import io.kopra.testkit.simulation.cluster.Violation;
 import io.kopra.testkit.simulation.workload.Action;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,7 @@ final class QueueChecker {
     private final ListMultimap<Delivery, Message> messagesByDelivery =
             MultimapBuilder.linkedHashKeys().arrayListValues().build();
     private final ListMultimap<Delivery, Event> consumptions = ArrayListMultimap.create();
+    private final Set<String> deletedGroupIds = new HashSet<>();
     private long lastSequence;
 
     void enqueueMessages(String senderGroupId, HistoryNode node, Action sender) {
@@ -87,8 +90,14 @@ final class QueueChecker {
         consumptions.put(delivery, new Event(node, ++lastSequence));
     }
 
+    /** Returns whether any history has a deletion of the group. */
+    boolean wasDeleted(String groupId) {
+        return deletedGroupIds.contains(groupId);
+    }
+
     /** A deletion discards the group's pending messages to itself. Consuming one of them later is a violation. */
     void discardOwnMessages(String groupId, HistoryNode node) {
+        deletedGroupIds.add(groupId);
         Message message = findLastMessage(new Channel(groupId, groupId), node);
         for (; message != null; message = message.predecessor) {
             if (canConsume(message.delivery, node)) {

@@ -23,7 +23,7 @@ final class SkipListWriter {
     private final MemtableBuffer memory;
     private final SplittableRandom heightRandom = new SplittableRandom(0);
 
-    /** For each level, the last node before the gap that the latest insertion ended at. Ascending keys need no search. */
+    /** For each level, the last node before the gap that the latest write ended at. Ascending keys need no search. */
     private final int[] predecessors = new int[SkipList.MAX_HEIGHT];
 
     private int latestHead;
@@ -152,6 +152,12 @@ final class SkipListWriter {
         latestHead = head;
         int successor = SkipList.getNext(memory.bytes, predecessor);
         if (successor != 0 && SkipList.compareKey(memory.bytes, successor, key) == 0) {
+            for (int level = 0;
+                    level < SkipList.MAX_HEIGHT
+                            && memory.bytes.getInt(SkipList.getNextField(predecessors[level], level)) == successor;
+                    level++) {
+                predecessors[level] = successor;
+            }
             return successor;
         }
         int height = Math.min(SkipList.MAX_HEIGHT, 1 + Integer.numberOfTrailingZeros(heightRandom.nextInt()) / 2);

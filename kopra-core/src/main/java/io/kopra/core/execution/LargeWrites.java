@@ -19,7 +19,8 @@ public final class LargeWrites {
     /** A chunk of encoded writes has 1,000 mutations. */
     private static final int MIN_BULK_CHUNKS = 50;
 
-    private static final double MAX_LATE_FRACTION = 0.02;
+    /** Leaves other causes some of the 1% of writes that may miss their latency budget. */
+    private static final double MAX_LATE_FRACTION = 0.005;
 
     /** Below this rate of small writes, bulk writes do not wait. */
     private static final int MIN_WRITES_PER_TICK = 3;

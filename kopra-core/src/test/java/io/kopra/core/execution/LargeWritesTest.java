@@ -30,9 +30,9 @@ class LargeWritesTest implements Clock {
     }
 
     @Test
-    void pausesUntilTwoPercentOfTheWritesWereLate() {
+    void pausesUntilHalfAPercentOfTheWritesWereLate() {
         assertThat(measurePauseMillis(10, 1)).isEqualTo(100);
-        assertThat(measurePauseMillis(10, 17)).isEqualTo(800);
+        assertThat(measurePauseMillis(10, 5)).isEqualTo(800);
     }
 
     @Test

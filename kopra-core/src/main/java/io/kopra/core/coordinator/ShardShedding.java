@@ -45,6 +45,11 @@ public final class ShardShedding {
 
     private static final int MAX_BACKOFF_LEASES = 160;
 
+    private static final int PROBATION_LEASES = 5;
+
+    /** Event loops whose CPU use differs by less are equally busy, if their request rates are also close. */
+    private static final int MIN_CPU_DIFFERENCE_PERCENT = 15;
+
     /** For this long after its start, a slow node is taken to be compiling its code, for which it needs its load. */
     private static final int WARM_UP_LEASES = 30;
 
@@ -79,7 +84,9 @@ public final class ShardShedding {
     private long backoffNanos;
 
     private long recoveredSinceNanos;
-    private long lastSheddingNanos;
+
+    /** A shedding before this time shows that the node has taken back too much. */
+    private long probationEndNanos = Long.MIN_VALUE;
 
     /** One bit for each recent tick that has shed a block. The lowest is the latest. */
     private int blockTicks;
@@ -206,14 +213,24 @@ public final class ShardShedding {
             shedBlock(slowRuns, Cause.SLOWNESS);
             return true;
         }
-        if (!candidates.isEmpty()
+        List<ShardRun> unequalRuns = candidates.stream()
+                .filter(run -> !isEquallyBusy(own, getReceiverReport(run)))
+                .toList();
+        if (!unequalRuns.isEmpty()
                 && own.getIsSaturated()
                 && monitor.countSaturatedTicks(1) > 0
                 && !LoadMonitor.isFast(own)) {
-            shedBlock(candidates, Cause.OVERLOAD);
+            shedBlock(unequalRuns, Cause.OVERLOAD);
             return true;
         }
         return false;
+    }
+
+    /** A shed request costs more, so moving it between two such nodes adds to the overload. */
+    private static boolean isEquallyBusy(LoadReport own, LoadReport receiver) {
+        return receiver.getRequestsPerSecond() > own.getRequestsPerSecond() * 7L / 8
+                && Math.abs(own.getLoopCpuPercent() - receiver.getLoopCpuPercent()) < MIN_CPU_DIFFERENCE_PERCENT
+                && receiver.getLoopCpuPercent() >= BUSY_CPU_PERCENT;
     }
 
     private int findReceiver(ShardRun run) {
@@ -254,7 +271,8 @@ public final class ShardShedding {
     private void shedBlock(List<ShardRun> candidates, Cause newCause) {
         if (hasTakenBackShards) {
             long leaseNanos = runtime.intervals().leaseNanos();
-            boolean isRepeated = runtime.getNowNanos() - lastSheddingNanos < MAX_BACKOFF_LEASES * leaseNanos;
+            boolean isRepeated =
+                    runtime.getNowNanos() < probationEndNanos && !(newCause == Cause.OVERLOAD && isWarmingUp());
             backoffNanos = Math.clamp(
                     isRepeated ? 4 * backoffNanos : 0,
                     MIN_BACKOFF_LEASES * leaseNanos,
@@ -281,11 +299,11 @@ public final class ShardShedding {
         if (shedRuns.isEmpty()) {
             return;
         }
-        lastSheddingNanos = runtime.getNowNanos();
+        long nowNanos = runtime.getNowNanos();
         if (countImpairedTicks(RECOVERY_TICKS) > MAX_RECOVERED_TICKS) {
-            recoveredSinceNanos = lastSheddingNanos;
+            recoveredSinceNanos = nowNanos;
         }
-        boolean hasRecovered = recoveredSinceNanos < lastSheddingNanos;
+        boolean hasRecovered = recoveredSinceNanos < nowNanos;
         List<LoadReport> reports = shedRuns.stream().map(this::getHolderReport).toList();
         overloadedSuccessorTickCount =
                 reports.stream().anyMatch(LoadReport::getIsSaturated) ? overloadedSuccessorTickCount + 1 : 0;
@@ -302,8 +320,11 @@ public final class ShardShedding {
         isResuming |= arePeersAtFault
                 || hasBackoffEnded()
                 || (hasRecovered && overloadedSuccessorTickCount > MAX_OVERLOADED_SUCCESSOR_TICKS);
-        // Each handover costs elections and resent writes, so a node that is still full takes nothing back.
-        boolean hasCapacity = cause != Cause.OVERLOAD || own.getLoopCpuPercent() < Successors.MAX_RECEIVER_CPU_PERCENT;
+        // Each handover costs elections and resent writes, so a node that is still full takes nothing back. A loop
+        // with small batches also looks full, so one that is prompt and has less load than its successor is not.
+        boolean hasCapacity = cause != Cause.OVERLOAD
+                || own.getLoopCpuPercent() < Successors.MAX_RECEIVER_CPU_PERCENT
+                || (LoadMonitor.isFast(own) && own.getRequestsPerSecond() < successorRate);
         if ((isResuming || (hasRecovered && hasLoadFallen(own)))
                 && hasCapacity
                 && (countImpairedTicks(1) == 0 || arePeersAtFault)
@@ -377,5 +398,7 @@ public final class ShardShedding {
     private void takeBackShards(ShardRun run, int shardCount) {
         shedShards.clear(run.firstShard(), run.firstShard() + shardCount);
         hasTakenBackShards = true;
+        probationEndNanos =
+                runtime.getNowNanos() + PROBATION_LEASES * runtime.intervals().leaseNanos();
     }
 }

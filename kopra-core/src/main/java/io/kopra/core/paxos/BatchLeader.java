@@ -19,6 +19,7 @@ import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.runtime.StageHistogram;
 import io.kopra.core.wire.Accept;
+import io.kopra.core.wire.Accepted;
 import io.kopra.core.wire.BatchNotice;
 import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.core.wire.StableNotice;
@@ -228,6 +229,28 @@ public final class BatchLeader {
         }
     }
 
+    /** Returns false if {@code receipt} is not for the group's latest proposal, or that is in no batch of this epoch. */
+    boolean tryRecordReceipt(Replica replica, int site, Accepted receipt) {
+        SentBatch batch = sentBatches.get(replica.getTailBatchId());
+        for (long rest = batch == null ? 0 : batch.getUncommittedIndexes();
+                batch != null && rest != 0;
+                rest &= rest - 1) {
+            Proposal proposal = batch.proposals.getFirstProposal(rest);
+            if (proposal.replica.equals(replica)
+                    && proposal.position == receipt.position()
+                    && Ballots.isSame(proposal.ballot, receipt.ballot())
+                    && batch.proposals.isInEpoch(proposal, localVoter)) {
+                long indexBit = Long.lowestOneBit(rest);
+                batch.tally.recordReceipt(site, indexBit);
+                if (batch.hasMajority(indexBit) && tryCommitProposals(batch, indexBit)) {
+                    settleFinishedProposals(batch);
+                }
+                return true;
+            }
+        }
+        return false;
+    }
+
     public void handleApplied(MessageSender sender, BatchNotice notice) {
         SentBatch batch = findBatch(sender, notice);
         if (batch != null) {
@@ -336,7 +359,7 @@ public final class BatchLeader {
         boolean isStable = (rowSites & ~batch.tally.getAppliedSites(indexes)) == 0;
         if (isStable || SiteSets.countSites(rowSites) == proposals.voters.getMajority()) {
             BatchNotice.Settlement settlement =
-                    new BatchNotice.Settlement(batch.tally.getAcceptedSites(indexes), isStable);
+                    new BatchNotice.Settlement(batch.tally.getConfirmedSites(indexes), isStable);
             settleProposals(batch, indexes, settlement);
         } else {
             settleSeparately(batch, indexes);

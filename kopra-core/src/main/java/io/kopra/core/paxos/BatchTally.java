@@ -15,10 +15,14 @@ final class BatchTally {
     private final long[] acceptedIndexes;
     private final long[] appliedIndexes;
 
+    /** The proposals that a site could not accept, and has durably marked. */
+    private final long[] markedIndexes;
+
     BatchTally(int siteCount) {
         votes = new ArrayList<>(siteCount);
         acceptedIndexes = new long[siteCount];
         appliedIndexes = new long[siteCount];
+        markedIndexes = new long[siteCount];
     }
 
     void recordVote(int site, BatchNotice notice, long receivedNanos) {
@@ -26,21 +30,28 @@ final class BatchTally {
         acceptedIndexes[site] |= notice.indexes();
     }
 
+    void recordReceipt(int site, long indexes) {
+        markedIndexes[site] |= indexes;
+    }
+
     void recordApplied(int site, long indexes) {
         appliedIndexes[site] |= indexes;
     }
 
-    /** Returns the proposals that are in exactly the same votes as the one at {@code index}. */
+    /** Returns the proposals that are in exactly the same votes and receipts as the one at {@code index}. */
     long findEquivalentIndexes(int index) {
         long indexes = -1;
         for (ReceivedVote vote : votes) {
             long votedIndexes = vote.notice().indexes();
             indexes &= (votedIndexes >>> index & 1) != 0 ? votedIndexes : ~votedIndexes;
         }
+        for (long siteIndexes : markedIndexes) {
+            indexes &= (siteIndexes >>> index & 1) != 0 ? siteIndexes : ~siteIndexes;
+        }
         return indexes;
     }
 
-    /** Records the votes for the proposal at {@code index} in {@code groupTally}. */
+    /** Records the votes and receipts for the proposal at {@code index} in {@code groupTally}. */
     void copyVotes(ProposalBatch batch, int index, VoteTally groupTally) {
         for (ReceivedVote vote : votes) {
             if ((vote.notice().indexes() >>> index & 1) != 0) {
@@ -48,11 +59,21 @@ final class BatchTally {
                         vote.site(), (Accepted) batch.expandNotice(vote.notice(), index), vote.receivedNanos());
             }
         }
+        for (int site = 0; site < markedIndexes.length; site++) {
+            if ((markedIndexes[site] >>> index & 1) != 0) {
+                groupTally.recordConfirmed(site, batch.getFirstProposal(1L << index).position);
+            }
+        }
     }
 
     /** Returns the sites that have accepted all of {@code indexes}. */
     int getAcceptedSites(long indexes) {
         return selectSites(acceptedIndexes, indexes);
+    }
+
+    /** Returns the sites that have accepted or have marked all of {@code indexes}, and so need not hear of them. */
+    int getConfirmedSites(long indexes) {
+        return getAcceptedSites(indexes) | selectSites(markedIndexes, indexes);
     }
 
     /** Returns the sites that have applied all of {@code indexes}. */

@@ -487,7 +487,10 @@ public final class Replicator {
             replicaLog.reportForkSuspicion(replica);
             return;
         }
-        // A receipt, or a vote that is not in the proposal's batch, takes the proposal out of that.
+        if (accepted.isMark() && batchLeader.tryRecordReceipt(replica, site, accepted)) {
+            return;
+        }
+        // Any other receipt, or a vote that is not in the proposal's batch, takes the proposal out of that.
         boolean isForTail = accepted.position() > replica.getCommitPosition()
                 && Ballots.isSame(accepted.ballot(), replica.getPromisedBallot())
                 && localVoter.isLeading(replica);

@@ -36,7 +36,7 @@ final class VoteTally {
     /** {@code receivedNanos} matters only if {@code accepted} reports grants. */
     void recordAccepted(int site, Accepted accepted, long receivedNanos) {
         long position = accepted.position();
-        confirmedPositions[site] = Math.max(confirmedPositions[site], position);
+        recordConfirmed(site, position);
         // Only a voter's first report for a position counts. Later grants carry the position in their change list.
         if (accepted.isMark() || position <= acceptedPositions[site]) {
             return;
@@ -47,6 +47,11 @@ final class VoteTally {
         if (!accepted.grantLeftMicros().isEmpty()) {
             grantReports.add(new GrantReport(site, accepted, receivedNanos));
         }
+    }
+
+    /** Records that {@code site} has accepted or marked {@code position}. */
+    void recordConfirmed(int site, long position) {
+        confirmedPositions[site] = Math.max(confirmedPositions[site], position);
     }
 
     long getAcceptedPosition(int site) {

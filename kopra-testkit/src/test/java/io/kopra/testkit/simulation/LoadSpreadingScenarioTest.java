@@ -31,6 +31,8 @@ class LoadSpreadingScenarioTest {
     private final double[] loads = new double[5];
     private final double[] peakLoads = new double[5];
     private final long[] queueNanos = new long[5];
+    private final long[] minQueueNanos = new long[5];
+    private double minCpuLoad;
     private double[] demandsByHome = {0.3, 0.6, 0.6, 0.3, 0.3};
 
     @BeforeEach
@@ -94,6 +96,30 @@ class LoadSpreadingScenarioTest {
         assertHomesServe();
     }
 
+    @Test
+    void saturatedNodeShedsNothingToAnEquallyBusyOne() {
+        demandsByHome = new double[] {0.7, 0.7, 0.7, 0.7, 0.7};
+        runModel(2);
+        minQueueNanos[C] = MAX_QUEUE_NANOS;
+
+        runModel(8);
+
+        assertThat(script.getCounter(C, "sheddings")).isZero();
+    }
+
+    @Test
+    void promptNodeTakesItsBlocksBackAlthoughItsEventLoopLooksFull() {
+        demandsByHome = new double[] {0.7, 0.7, 0.7, 1.4, 0.7};
+        runModel(8);
+        assertThat(script.getMachine(D).getStatus().getShedShardCount()).isPositive();
+
+        demandsByHome[D] = 0.7;
+        minCpuLoad = 0.9;
+        runModel(15);
+
+        assertHomesServe();
+    }
+
     private void assertHomesServe() {
         IntStream.rangeClosed(A, E)
                 .forEach(site -> assertThat(script.listServingSites(script.getMachine(E), site))
@@ -116,8 +142,9 @@ class LoadSpreadingScenarioTest {
 
     private void applyLoad(int site) {
         peakLoads[site] = Math.max(peakLoads[site], loads[site]);
-        queueNanos[site] = Math.clamp(queueNanos[site] + (long) ((loads[site] - 1) * STEP_NANOS), 0, MAX_QUEUE_NANOS);
-        script.getHardware(site).clock.addCpuTime((long) (Math.min(1, loads[site]) * STEP_NANOS));
+        queueNanos[site] = Math.clamp(
+                queueNanos[site] + (long) ((loads[site] - 1) * STEP_NANOS), minQueueNanos[site], MAX_QUEUE_NANOS);
+        script.getHardware(site).clock.addCpuTime((long) (Math.clamp(loads[site], minCpuLoad, 1) * STEP_NANOS));
         script.getMachine(site).runOnNode(node -> node.recordRequestDelay(queueNanos[site]));
         var read = script.createRead("g").toBuilder();
         read.getReadBuilder().setConsistency(Consistency.SNAPSHOT);

@@ -17,6 +17,7 @@ import io.kopra.api.proto.Succession;
 import io.kopra.core.proto.CatchUpMessage;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.core.wire.Accepted;
 import io.kopra.testkit.simulation.workload.Action;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -198,6 +199,42 @@ class ReturnScenarioTest {
 
         assertThat(script.getMachine(C).getStatus().getStandbyShardCount()).isOne();
         assertThat(script.listServingSites(script.getMachine(A), A)).containsOnly(D);
+    }
+
+    @Test
+    void receiptsOfAStandbyHomeKeepProposalsInTheirBatches() {
+        returnWithoutLastShard(A);
+        script.runFor(LEASE_NANOS);
+        long batchedCount = script.getCounter(C, "batched_commits");
+        script.sentMessages.clear();
+
+        assertThat(script.commitWrites(C, listGroups(true), 1)).isLessThan(2 * ROUND_TRIP_NANOS);
+
+        assertThat(script.sentMessages)
+                .anyMatch(sent ->
+                        sent.senderSite() == A && sent.body() instanceof Accepted accepted && accepted.isMark());
+        assertThat(script.getCounter(C, "batched_commits") - batchedCount)
+                .isEqualTo(listGroups(true).size());
+        script.auditCluster();
+    }
+
+    @Test
+    void receiptForOneProposalConfirmsNoOtherInItsBatch() {
+        returnWithoutLastShard(A);
+        script.runFor(LEASE_NANOS);
+        String lostGroupId = listGroups(true).getLast();
+        script.dropMessages(
+                sent -> sent.receiverSite() == A && sent.body().groupId().equals(lostGroupId));
+
+        List<ScriptedCluster.PendingResponse> responses = listGroups(true).stream()
+                .map(groupId -> script.submit(C, script.createWrite(groupId)))
+                .toList();
+        script.runFor(3 * ROUND_TRIP_NANOS);
+
+        assertThat(responses.subList(0, responses.size() - 1))
+                .isNotEmpty()
+                .allMatch(ScriptedCluster.PendingResponse::isAnswered);
+        assertThat(responses.getLast().isAnswered()).isFalse();
     }
 
     @Test

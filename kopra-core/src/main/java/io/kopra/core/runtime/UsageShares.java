@@ -9,7 +9,7 @@ import java.util.Map;
  * A limit uses it to refuse the heaviest owners first (journal/admission.md).
  */
 public final class UsageShares {
-    private static final long DELIVERIES_ID = -1;
+    public static final long DELIVERIES_ID = -1;
 
     private final Map<Long, Long> usageByOwnerId = new HashMap<>();
     private long totalUsage;

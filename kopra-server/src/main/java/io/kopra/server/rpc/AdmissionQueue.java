@@ -82,6 +82,8 @@ public final class AdmissionQueue implements Admission {
 
     private final Reactor reactor;
     private final QueueDelayLimit delayLimit;
+    private final CertificateLimits limits;
+    private final LimitedBatches limitedBatches;
     private final QueuedBytes totalBytes = new QueuedBytes();
     private final AtomicInteger batchCount = new AtomicInteger();
 
@@ -91,6 +93,8 @@ public final class AdmissionQueue implements Admission {
 
     public AdmissionQueue(Reactor reactor, LongSupplier maxQueuedNanos) {
         this.reactor = reactor;
+        limits = new CertificateLimits(reactor::getBusyNanos, System.nanoTime());
+        limitedBatches = new LimitedBatches(reactor, limits);
         delayLimit = new QueueDelayLimit(maxQueuedNanos);
     }
 
@@ -121,10 +125,14 @@ public final class AdmissionQueue implements Admission {
 
     /** Queues {@code batch}, which has waited since {@code arrivalNanos}. Without a backlog, the loop runs its own small ones at once. */
     void submitBatch(Flow flow, int cost, long byteCount, boolean isLive, long arrivalNanos, Batch batch) {
+        if (limits.isLimited(flow.certificateId())) {
+            holdBatch(flow.certificateId(), cost, byteCount, isLive, arrivalNanos, batch);
+            return;
+        }
         boolean canRunAtOnce = cost < MAX_IMMEDIATE_COST && reactor.isCurrentThread() && reactor.isKeepingUp();
         if (canRunAtOnce && isEmpty()) {
             long waitNanos = System.nanoTime() - arrivalNanos;
-            reactor.dispatchEvent(Priority.CLIENT, () -> finishWait(batch, arrivalNanos, waitNanos));
+            reactor.dispatchEvent(Priority.CLIENT, () -> finishWait(flow, cost, batch, arrivalNanos, waitNanos));
             return;
         }
         CertificateLoad load = loadsByCertificateId.getUnchecked(flow.certificateId());
@@ -136,13 +144,46 @@ public final class AdmissionQueue implements Admission {
             long waitNanos = System.nanoTime() - arrivalNanos;
             load.recordWait(waitNanos, arrivalNanos + waitNanos);
             batchCount.decrementAndGet();
-            finishWait(batch, arrivalNanos, waitNanos);
+            if (limits.isLimited(flow.certificateId())) {
+                holdBatch(flow.certificateId(), cost, byteCount, isLive, arrivalNanos, batch);
+            } else {
+                finishWait(flow, cost, batch, arrivalNanos, waitNanos);
+            }
             addBytes(load, isLive, -byteCount);
         });
     }
 
-    private void finishWait(Batch batch, long arrivalNanos, long waitNanos) {
-        batch.finishWait(waitNanos, delayLimit.admitRequests(waitNanos, arrivalNanos + waitNanos));
+    private void holdBatch(long certificateId, int cost, long byteCount, boolean isLive, long arrivalNanos, Batch batch) {
+        CertificateLoad load = loadsByCertificateId.getUnchecked(certificateId);
+        addBytes(load, isLive, byteCount);
+        reactor.dispatchEvent(Priority.CLIENT, () -> limitedBatches.holdBatch(certificateId, cost, arrivalNanos, (waitNanos, isAdmitted) -> {
+            load.recordWait(waitNanos, arrivalNanos + waitNanos);
+            limits.recordRequests(certificateId, isAdmitted ? cost : 0, reactor.isKeepingUp(), arrivalNanos + waitNanos);
+            // This wait says nothing about the load of the event loop.
+            batch.finishWait(0, isAdmitted);
+            addBytes(load, isLive, -byteCount);
+        }));
+    }
+
+    private void finishWait(Flow flow, int cost, Batch batch, long arrivalNanos, long waitNanos) {
+        boolean isAdmitted = delayLimit.admitRequests(waitNanos, arrivalNanos + waitNanos);
+        if (flow.certificateId() != UsageShares.DELIVERIES_ID) {
+            limits.recordRequests(flow.certificateId(), isAdmitted ? cost : 0, reactor.isKeepingUp(), arrivalNanos + waitNanos);
+        }
+        if (waitNanos >= BACKLOG_WAIT_NANOS) {
+            limits.recordExcess(flow.certificateId());
+        }
+        batch.finishWait(waitNanos, isAdmitted);
+    }
+
+    /** Returns whether the certificate has a {@linkplain CertificateLimits rate limit}. */
+    boolean isLimited(long certificateId) {
+        return limits.isLimited(certificateId);
+    }
+
+    /** Notes that the node had no capacity for an admitted request. Called on the event loop. */
+    void recordOverload(long certificateId) {
+        limits.recordExcess(certificateId);
     }
 
     private void addBytes(CertificateLoad load, boolean isLive, long byteCount) {

@@ -156,7 +156,6 @@ final class BatchSession implements ResponseSink.Receiver {
         int totalCount = responses.size() + encodedResponses.size();
         do {
             ResponseBatch.Builder batch = ResponseBatch.newBuilder()
-                    .setDelaysOtherCertificates(requests.delaysOtherCertificates(connection))
                     .setShardMapVersion(
                             isRunning.getAsBoolean() ? shardMap.get().getVersion() : 0);
             if (!redirect.get().equals(sentRedirect)) {

@@ -1,5 +1,6 @@
 package io.kopra.server.rpc;
 
+import io.kopra.api.proto.OverloadScope;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.kopra.api.KopraException;
@@ -33,6 +34,9 @@ public final class RequestQueue {
     /** A larger batch is several events, so that it cannot delay control traffic. */
     private static final int MAX_CALLS_PER_EVENT = 128;
 
+    /** The same for a certificate with a rate limit, whose events must not delay other requests either. */
+    private static final int MAX_LIMITED_CALLS_PER_EVENT = 8;
+
     private static final RequestError QUEUE_FULL = KopraException.createNodeOverloadError(
             "The node's request queue is at its limit of " + AdmissionQueue.MAX_QUEUED_BYTES + " bytes");
 
@@ -49,7 +53,6 @@ public final class RequestQueue {
     private final CallHandler callHandler;
     private final RequestMetrics metrics;
     private final AdmissionQueue admission;
-    private final DominantCertificate dominantCertificate = new DominantCertificate();
 
     private final AtomicLong droppedResponseCount = new AtomicLong();
 
@@ -86,10 +89,6 @@ public final class RequestQueue {
         return new Submission(sink, arrivalNanos);
     }
 
-    boolean delaysOtherCertificates(ClientConnection connection) {
-        return dominantCertificate.isDominant(connection.getCredential().getCertificateId());
-    }
-
     /** See {@link AdmissionQueue#isBacklogged}. */
     boolean isBacklogged(long certificateId) {
         return admission.isBacklogged(certificateId);
@@ -121,6 +120,7 @@ public final class RequestQueue {
         private final Flow flow;
         private final boolean isLive;
         private final long arrivalNanos;
+        private final int maxEventCalls;
         private final boolean isOnLoop = reactor.isCurrentThread();
         private List<Call> calls = new ArrayList<>();
         private List<SimpleRead> reads = new ArrayList<>();
@@ -135,6 +135,7 @@ public final class RequestQueue {
             connection = sink.getConnection();
             flow = connection.getFlow();
             isLive = connection.isLive();
+            maxEventCalls = admission.isLimited(flow.certificateId()) ? MAX_LIMITED_CALLS_PER_EVENT : MAX_CALLS_PER_EVENT;
             identity = connection.getCredential().getIdentity();
         }
 
@@ -219,8 +220,6 @@ public final class RequestQueue {
             long queuedNanos = isOnLoop ? arrivalNanos : System.nanoTime();
             admission.submitBatch(flow, eventCost, eventBytes, isLive, queuedNanos, (waitNanos, isAdmitted) -> {
                 callHandler.recordRequestDelay(waitNanos);
-                dominantCertificate.recordBatch(
-                        flow.certificateId(), eventCost, reactor.isKeepingUp(), queuedNanos + waitNanos);
                 if (isAdmitted) {
                     callHandler.prefetchCalls(eventCalls);
                     eventCalls.forEach(this::runCall);
@@ -268,7 +267,7 @@ public final class RequestQueue {
         private void countRequest(long heapBytes, int requestCost) {
             cost += requestCost;
             callBytes += heapBytes;
-            if (calls.size() + reads.size() == MAX_CALLS_PER_EVENT) {
+            if (calls.size() + reads.size() == maxEventCalls) {
                 flush();
             }
         }
@@ -334,6 +333,9 @@ public final class RequestQueue {
             runningCallCount += runningCount;
             callHandler.submitCall(applyDeadline(call), response -> {
                 releaseCreatedPinIfDiscarded(call, response);
+                if (response.getError().getOverloadScope() == OverloadScope.OVERLOAD_SCOPE_NODE) {
+                    admission.recordOverload(flow.certificateId());
+                }
                 Response sentResponse = sink.acceptResponse(response);
                 metrics.recordResponse(operation, sentResponse, arrivalNanos);
                 if (sentResponse.hasError() && !response.hasError()) {

@@ -241,11 +241,6 @@ final class BatchStream extends FramedStream {
     private void handleBatch(ResponseBatch batch) {
         listener.handleBatch(this, batch);
         for (Response response : batch.getResponsesList()) {
-            Operation operation =
-                    batch.getDelaysOtherCertificates() ? sentOperations.get(response.getRequestId()) : null;
-            if (operation != null && operation.window != null) {
-                operation.window.recordYieldRequest();
-            }
             endCopy(response.getRequestId(), retryState -> retryState.handleResponse(response));
             String groupId = pinGroupIdsByLostRequestId.remove(response.getRequestId());
             if (groupId != null && response.getPinId() != 0) {

@@ -371,7 +371,7 @@ final class Dispatcher implements NodeEndpoint.Listener {
     private NodeWindows getWindows(NodeEndpoint endpoint) {
         NodeWindows windows = windowsByEndpoint.get(endpoint);
         if (windows == null) {
-            windows = new NodeWindows(eventLoop, inFlightCount::get, this::routeOperation, this::finishOperation);
+            windows = new NodeWindows(eventLoop, this::routeOperation, this::finishOperation);
             windowsByEndpoint.put(endpoint, windows);
         }
         return windows;

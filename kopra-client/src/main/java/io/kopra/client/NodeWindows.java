@@ -13,22 +13,17 @@ import java.util.function.IntSupplier;
  */
 final class NodeWindows {
     private final EventLoop eventLoop;
-    private final IntSupplier inFlightCount;
-    private final ClosedLoopDetector closedLoopDetector = new ClosedLoopDetector();
     private final RequestWindow readWindow;
     private final RequestWindow commitWindow;
     private final RequestWindow forwardedWindow;
     private final List<RequestWindow> windows;
     private boolean isTickScheduled;
 
-    /** {@code inFlightCount} returns the unfinished requests of the whole client. */
     NodeWindows(
             EventLoop eventLoop,
-            IntSupplier inFlightCount,
             Consumer<Operation> onResume,
             Consumer<Operation> onFinish) {
         this.eventLoop = eventLoop;
-        this.inFlightCount = inFlightCount;
         readWindow = new RequestWindow(0, onResume, onFinish);
         commitWindow = new RequestWindow(0, onResume, onFinish);
         // First attempts bypass this window, so fewer retries would not be refused less. It allows one refusal for each
@@ -82,8 +77,6 @@ final class NodeWindows {
 
     private void runTick() {
         isTickScheduled = false;
-        boolean isClosedLoop = closedLoopDetector.recordRequestCount(inFlightCount.getAsInt(), System.nanoTime());
-        windows.forEach(window -> window.updateYielding(isClosedLoop, System.nanoTime()));
         windows.forEach(window -> window.runTick(System.nanoTime()));
         readWindow.getBacklog().adoptOverload(commitWindow.getBacklog());
         commitWindow.getBacklog().adoptOverload(readWindow.getBacklog());

@@ -42,16 +42,6 @@ final class RequestWindow {
     /** After this time without a refusal, each answer raises the limit by one, which doubles it per round trip. */
     private static final long RECOVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** In each tick in which the node asks for it, a batch job lowers its limit to this fraction, but not below {@link #MIN_YIELD_LIMIT}. */
-    private static final double YIELD_FRACTION = 0.85;
-
-    private static final int MIN_YIELD_LIMIT = 64;
-
-    /** For this long afterwards, the limit rises by only {@link #YIELD_INCREASE} for each answer. */
-    private static final long YIELD_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-    private static final double YIELD_INCREASE = 1.0 / 128;
-
     private static final Response HELD_RESPONSE =
             RetryState.createErrorResponse(ErrorCode.OVERLOADED, "The node cannot keep up with this client's requests");
 
@@ -68,11 +58,6 @@ final class RequestWindow {
     private long lastRefusalNanos;
     private long lastAnswerNanos;
     private boolean wasNodeStalled;
-    private boolean isYieldRequested;
-    private boolean isYielding;
-    private long lastYieldNanos;
-    private double limitBeforeYielding;
-
     /** Replaced whenever the window becomes limited. */
     private Backlog backlog = new Backlog(0);
 
@@ -133,36 +118,7 @@ final class RequestWindow {
         resumeOperations();
     }
 
-    /** Notes that this client's requests delay those of other certificates. */
-    void recordYieldRequest() {
-        isYieldRequested = true;
-    }
-
-    /** Called before each tick. Only a closed loop that has overloaded the node yields, and only while its requests are far from their timeout. */
-    void updateYielding(boolean isClosedLoop, long nowNanos) {
-        Operation oldest = waitingOperations.peekFirst();
-        boolean canYield = isClosedLoop && isLimited() && !backlog.isOverloaded();
-        if (!canYield || nowNanos - lastYieldNanos > YIELD_NANOS) {
-            limit = isYielding && !canYield ? Math.max(limit, limitBeforeYielding) : limit;
-            isYielding = false;
-        }
-        if (isYielding
-                && oldest != null
-                && oldest.deadline.getRemainingNanos(nowNanos) < oldest.deadline.timeoutNanos() / 2) {
-            limit /= YIELD_FRACTION;
-        } else if (canYield && isYieldRequested) {
-            limitBeforeYielding = isYielding ? limitBeforeYielding : limit;
-            isYielding = true;
-            lastYieldNanos = nowNanos;
-            limit = Math.max(MIN_YIELD_LIMIT, YIELD_FRACTION * Math.min(limit, maxOutstandingCount));
-        }
-        isYieldRequested = false;
-    }
-
     private double computeIncrease(long nowNanos) {
-        if (isYielding) {
-            return YIELD_INCREASE;
-        }
         if (nowNanos - lastRefusalNanos > RECOVERY_NANOS) {
             return wasNodeStalled || nowNanos - lastRefusalNanos > 4 * RECOVERY_NANOS ? 1 : EARLY_RECOVERY_INCREASE;
         }

@@ -98,20 +98,6 @@ class RequestWindowTest {
     }
 
     @Test
-    void yieldsOnlyWhileTheCallerIsAClosedLoop() {
-        runTicks(1, 100 * CAPACITY_PER_TICK, CAPACITY_PER_TICK);
-        for (boolean isClosedLoop : List.of(false, true, false)) {
-            for (int tick = 0; tick < 3 * TICKS_PER_SECOND / 2; tick++) {
-                answerCount = 0;
-                window.recordYieldRequest();
-                window.updateYielding(isClosedLoop, nowNanos);
-                runTicks(1, 0, CAPACITY_PER_TICK);
-            }
-            assertThat(answerCount < CAPACITY_PER_TICK / 2).isEqualTo(isClosedLoop);
-        }
-    }
-
-    @Test
     void keepsMostOfItsRateAfterOneBurstOfRefusals() {
         runTicks(1, CAPACITY_PER_TICK, 0);
         runTicks(1, 0, CAPACITY_PER_TICK);

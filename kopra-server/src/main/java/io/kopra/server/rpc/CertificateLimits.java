@@ -17,9 +17,12 @@ final class CertificateLimits {
     static final long PERIOD_NANOS = Duration.ofMillis(100).toNanos();
 
     /** A limit ends after this time, in case the node could serve all of the demand. Each repetition doubles the time. */
-    static final long MIN_DURATION_NANOS = Duration.ofMinutes(1).toNanos();
+    private static final long MIN_DURATION_NANOS = Duration.ofMinutes(2).toNanos();
 
     private static final long MAX_DURATION_NANOS = Duration.ofMinutes(8).toNanos();
+
+    /** No new limit follows an expired one for this long, in which the certificate's backlog can drain. */
+    private static final long TRIAL_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** The event loop is congested in a period if it is busier than this, and is behind for over {@link #MAX_LATE_FRACTION} of the requests. */
     private static final double MAX_BUSY_FRACTION = Double.parseDouble(System.getProperty("busy", "0.6"));
@@ -42,6 +45,9 @@ final class CertificateLimits {
     private static final double DECREASE_FACTOR = 0.85;
     private static final double INCREASE_FACTOR = 1.02;
 
+    /** Applies while the event loop is idle for over half of the time. */
+    private static final double FAST_INCREASE_FACTOR = 1.06;
+
     /** How long a request, an overload or a wait for the limit counts as recent. */
     private static final long RECENT_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -59,7 +65,12 @@ final class CertificateLimits {
         long lastExcessNanos;
         double minRate;
         long limitEndNanos;
+        long trialEndNanos;
         long limitDurationNanos = MIN_DURATION_NANOS;
+
+        Usage(long nowNanos) {
+            trialEndNanos = nowNanos;
+        }
     }
 
     private final LongSupplier busyNanos;
@@ -86,11 +97,6 @@ final class CertificateLimits {
         return !limitedIds.isEmpty() && limitedIds.contains(certificateId);
     }
 
-    /** Any thread may call this. */
-    int countLimits() {
-        return limitedIds.size();
-    }
-
     /** Returns infinity if the certificate has no limit. */
     double getRate(long certificateId) {
         Usage usage = usagesById.get(certificateId);
@@ -102,7 +108,7 @@ final class CertificateLimits {
         if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
             finishPeriod(nowNanos);
         }
-        Usage usage = usagesById.computeIfAbsent(certificateId, _ -> new Usage());
+        Usage usage = usagesById.computeIfAbsent(certificateId, _ -> new Usage(nowNanos));
         usage.periodCost += cost;
         usage.lastRequestNanos = nowNanos;
         periodCost += cost;
@@ -119,12 +125,12 @@ final class CertificateLimits {
 
     private void finishPeriod(long nowNanos) {
         long elapsedNanos = nowNanos - periodStartNanos;
-        boolean isCongested = lateCost > MAX_LATE_FRACTION * periodCost
-                && busyNanos.getAsLong() - periodStartBusyNanos > MAX_BUSY_FRACTION * elapsedNanos;
+        double busyFraction = (double) (busyNanos.getAsLong() - periodStartBusyNanos) / elapsedNanos;
+        boolean isCongested = lateCost > MAX_LATE_FRACTION * periodCost && busyFraction > MAX_BUSY_FRACTION;
         usagesById.values().removeIf(usage -> nowNanos - usage.lastRequestNanos > EXPIRY_NANOS);
         limitedIds.retainAll(usagesById.keySet());
         updateRates(elapsedNanos, isCongested);
-        adjustSharedRate(isCongested);
+        adjustSharedRate(isCongested, busyFraction < 0.5 ? FAST_INCREASE_FACTOR : INCREASE_FACTOR);
         if (!limitedIds.isEmpty()) Logger.getGlobal().info("TRACE %.0f %.0f%% %s".formatted(sharedRate / 9, 100.0 * (busyNanos.getAsLong() - periodStartBusyNanos) / elapsedNanos, isCongested));
         updateLimitedIds(nowNanos);
         periodStartNanos = nowNanos;
@@ -145,7 +151,7 @@ final class CertificateLimits {
         });
     }
 
-    private void adjustSharedRate(boolean isCongested) {
+    private void adjustSharedRate(boolean isCongested, double increaseFactor) {
         double minRate = Double.POSITIVE_INFINITY;
         boolean isReached = false;
         for (Map.Entry<Long, Usage> entry : usagesById.entrySet()) {
@@ -154,7 +160,7 @@ final class CertificateLimits {
                 isReached |= entry.getValue().hasExcess;
             }
         }
-        sharedRate = Math.max(minRate, sharedRate * (isCongested ? DECREASE_FACTOR : isReached ? INCREASE_FACTOR : 1));
+        sharedRate = Math.max(minRate, sharedRate * (isCongested ? DECREASE_FACTOR : isReached ? increaseFactor : 1));
     }
 
     private void updateLimitedIds(long nowNanos) {
@@ -180,7 +186,7 @@ final class CertificateLimits {
 
     private void startLimitIfUnusual(long certificateId, Usage usage, long nowNanos) {
         double reservedRate = USUAL_RATE_FACTOR * usage.usualRateSum / historyWeight;
-        if (historyWeight >= MIN_HISTORY_PERIODS && usage.recentRate > reservedRate) {
+        if (historyWeight >= MIN_HISTORY_PERIODS && usage.recentRate > reservedRate && nowNanos - usage.trialEndNanos >= 0) {
             usage.minRate = Math.max(reservedRate, MIN_FRACTION * usage.recentRate);
             usage.limitEndNanos = nowNanos + usage.limitDurationNanos;
             sharedRate = limitedIds.isEmpty() ? INITIAL_FRACTION * usage.recentRate : sharedRate;
@@ -194,6 +200,7 @@ final class CertificateLimits {
         if (isExpired || !hasOtherCertificates || nowNanos - usage.lastExcessNanos > RECENT_NANOS) {
             Logger.getGlobal().info("End of limit " + isExpired + hasOtherCertificates);
             limitedIds.remove(certificateId);
+            usage.trialEndNanos = nowNanos + (isExpired ? TRIAL_NANOS : 0);
             usage.limitDurationNanos =
                     isExpired ? Math.min(2 * usage.limitDurationNanos, MAX_DURATION_NANOS) : MIN_DURATION_NANOS;
         }

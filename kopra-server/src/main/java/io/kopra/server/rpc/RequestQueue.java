@@ -1,5 +1,7 @@
 package io.kopra.server.rpc;
 
+import java.util.logging.Logger;
+import com.google.common.util.concurrent.RateLimiter;
 import io.kopra.api.proto.OverloadScope;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes client requests, passes them through the {@link AdmissionQueue}, and executes or refuses them. */
 public final class RequestQueue {
+    private static final Logger LOGGER = Logger.getLogger(RequestQueue.class.getName());
+
     /** A larger batch is several events, so that it cannot delay control traffic. */
     private static final int MAX_CALLS_PER_EVENT = 128;
 
@@ -43,6 +47,9 @@ public final class RequestQueue {
     private static final RequestError QUEUE_SLOW =
             KopraException.createNodeOverloadError("The request waited too long in the node's queue");
 
+    private static final RequestError RATE_LIMITED = KopraException.createNodeOverloadError(
+            "The node limits this certificate's rate, because it overloads the node while other certificates use it");
+
     private static final RequestError UNREAD =
             KopraException.createNodeOverloadError("The node cannot keep up with unary calls");
 
@@ -54,6 +61,7 @@ public final class RequestQueue {
     private final RequestMetrics metrics;
     private final AdmissionQueue admission;
 
+    private final RateLimiter limitLogRate = RateLimiter.create(1.0 / 60);
     private final AtomicLong droppedResponseCount = new AtomicLong();
 
     private final AtomicInteger queuedBatchCount = new AtomicInteger();
@@ -121,6 +129,7 @@ public final class RequestQueue {
         private final boolean isLive;
         private final long arrivalNanos;
         private final int maxEventCalls;
+        private final RequestError waitError;
         private final boolean isOnLoop = reactor.isCurrentThread();
         private List<Call> calls = new ArrayList<>();
         private List<SimpleRead> reads = new ArrayList<>();
@@ -135,7 +144,12 @@ public final class RequestQueue {
             connection = sink.getConnection();
             flow = connection.getFlow();
             isLive = connection.isLive();
-            maxEventCalls = admission.isLimited(flow.certificateId()) ? MAX_LIMITED_CALLS_PER_EVENT : MAX_CALLS_PER_EVENT;
+            boolean isLimited = admission.isLimited(flow.certificateId());
+            maxEventCalls = isLimited ? MAX_LIMITED_CALLS_PER_EVENT : MAX_CALLS_PER_EVENT;
+            waitError = isLimited ? RATE_LIMITED : QUEUE_SLOW;
+            if (isLimited && limitLogRate.tryAcquire()) {
+                LOGGER.warning("Limiting the rate of a certificate that overloads the node: " + connection.getCredential().describeCertificate());
+            }
             identity = connection.getCredential().getIdentity();
         }
 
@@ -225,7 +239,7 @@ public final class RequestQueue {
                     eventCalls.forEach(this::runCall);
                     serveReads(caller, eventReads);
                 } else {
-                    eventReads.forEach(read -> sink.acceptResponse(createRefusal(read.getRequestId(), QUEUE_SLOW)));
+                    eventReads.forEach(read -> sink.acceptResponse(createRefusal(read.getRequestId(), waitError)));
                     eventCalls.forEach(this::refuseCall);
                 }
                 queuedBatchCount.decrementAndGet();
@@ -305,7 +319,7 @@ public final class RequestQueue {
             if (call.getRequest().hasWatch()) {
                 runCall(call);
             } else {
-                sink.acceptResponse(createRefusal(call.getRequest().getRequestId(), QUEUE_SLOW));
+                sink.acceptResponse(createRefusal(call.getRequest().getRequestId(), waitError));
             }
         }
 

@@ -130,6 +130,29 @@
       </properties>
       <build><directory>${project.basedir}/target/quick</directory></build>
     </profile>
+    <!-- -Dquick=tests adds the short tests to that build. -->
+    <profile>
+      <id>quick-tests</id>
+      <activation><property><name>quick</name><value>tests</value></property></activation>
+      <properties><maven.test.skip>false</maven.test.skip></properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:TieredStopAtLevel=1</argLine>
+              <forkCount>0.5C</forkCount>
+              <excludedGroups>multi-process, slow</excludedGroups>
+              <excludes>
+                <exclude>**/*ScenarioTest.java</exclude>
+                <exclude>**/*SimulationTest.java</exclude>
+                <exclude>**/*$*</exclude>
+              </excludes>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <profile>
       <id>lint</id>
       <activation><property><name>!quick</name></property></activation>

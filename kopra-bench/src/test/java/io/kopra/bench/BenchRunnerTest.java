@@ -1,5 +1,6 @@
 package io.kopra.bench;
 
+import org.junit.jupiter.api.Tag;
 import static io.kopra.bench.SingleNodeCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,6 +38,7 @@ import picocli.CommandLine;
 
 /** Runs each workload against a real node, and shows that verification fails when another client alters the groups. */
 @Timeout(120)
+@Tag("slow")
 class BenchRunnerTest {
     @TempDir
     static Path directory;

@@ -1,5 +1,6 @@
 package io.kopra.bench;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.bench.ycsb.KopraBinding;
@@ -12,6 +13,7 @@ import site.ycsb.ByteIterator;
 import site.ycsb.Status;
 import site.ycsb.StringByteIterator;
 
+@Tag("slow")
 class KopraBindingTest {
     @Test
     void updatesOneFieldAndDeletesRecord(@TempDir Path directory) throws Exception {

@@ -1,5 +1,6 @@
 package io.kopra.bench;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Is in this module because it needs a node, which kopra-mail does not depend on. */
+@Tag("slow")
 class MailClientTest {
     @Test
     void readsWhatActionsWrote(@TempDir Path directory) throws IOException {

@@ -1,5 +1,6 @@
 package io.kopra.bench;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.Scan;
@@ -13,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class OperationCostsTest {
     @Test
     void timesEachOperationThroughEachInterface(@TempDir Path directory) throws IOException {

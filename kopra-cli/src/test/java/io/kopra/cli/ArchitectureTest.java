@@ -3,6 +3,7 @@ package io.kopra.cli;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -29,7 +30,7 @@ import org.junit.jupiter.api.Test;
 class ArchitectureTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-            .withImportOption(location -> !location.contains("/proto/") && !location.contains("-tests.jar"))
+            .withImportOption(location -> !location.contains("/proto/") && !location.contains("/test-classes/") && !location.contains("-tests.jar"))
             .importPackages("io.kopra");
 
     private static final Pattern NONDETERMINISTIC_METHODS = Pattern.compile(
@@ -65,6 +66,12 @@ class ArchitectureTest {
                 .whereLayer("cli")
                 .mayNotBeAccessedByAnyLayer()
                 .check(CLASSES);
+    }
+
+    @Test
+    void cliPackagesHaveNoCycle() {
+        slices().matching("io.kopra.cli.(*)..").should().beFreeOfCycles().check(CLASSES);
+        noClasses().that().resideInAPackage("io.kopra.cli.*..").should().dependOnClassesThat().resideInAPackage("io.kopra.cli").check(CLASSES);
     }
 
     @Test

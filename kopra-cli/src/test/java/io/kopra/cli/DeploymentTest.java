@@ -1,5 +1,6 @@
 package io.kopra.cli;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The steps of a real deployment, with three nodes in this JVM. */
 @Timeout(120)
+@Tag("multi-process")
 class DeploymentTest {
     private static final List<String> NODE_NAMES = List.of("a1", "b1", "c1");
 

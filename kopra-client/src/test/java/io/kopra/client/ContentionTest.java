@@ -1,5 +1,6 @@
 package io.kopra.client;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.ErrorCode;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Tag("slow")
 class ContentionTest extends FakeClusterFixture {
     @Test
     void holdsCommitsWhileTheirGroupIsOverloaded() {

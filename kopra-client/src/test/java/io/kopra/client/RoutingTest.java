@@ -1,5 +1,6 @@
 package io.kopra.client;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class RoutingTest extends FakeClusterFixture {
     private static final Duration SHORT_TIMEOUT = Duration.ofMillis(400);
 

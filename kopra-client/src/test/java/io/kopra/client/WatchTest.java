@@ -1,5 +1,6 @@
 package io.kopra.client;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class WatchTest extends FakeClusterFixture {
     private final List<String> events = new CopyOnWriteArrayList<>();
     private final WatchListener listener = new WatchListener() {

@@ -1,5 +1,6 @@
 package io.kopra.embedded;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.Member;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(180)
+@Tag("slow")
 class GlobalIndexTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final Table<Member> MEMBERS = Table.createBuilder("member", Member.getDefaultInstance())

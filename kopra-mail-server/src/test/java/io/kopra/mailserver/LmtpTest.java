@@ -1,5 +1,6 @@
 package io.kopra.mailserver;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class LmtpTest extends ServerFixture {
     @Test
     void storesARetryOnceOnAnyServer() throws IOException {

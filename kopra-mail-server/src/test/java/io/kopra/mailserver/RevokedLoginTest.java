@@ -1,5 +1,6 @@
 package io.kopra.mailserver;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.mailstore.launch.MailServerOptions;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class RevokedLoginTest extends ServerFixture {
     @ParameterizedTest
     @ValueSource(strings = {"", ALICE + ":another password"})

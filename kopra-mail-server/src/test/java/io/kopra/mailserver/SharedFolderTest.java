@@ -1,5 +1,6 @@
 package io.kopra.mailserver;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Bob uses Alice's INBOX, which has the UIDs 2, 4 and 5. */
+@Tag("slow")
 class SharedFolderTest extends ServerFixture {
     private static final String SHARED = "#user.alice.INBOX";
 

@@ -1,5 +1,6 @@
 package io.kopra.mailserver;
 
+import org.junit.jupiter.api.Tag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +16,7 @@ import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class TlsTest extends ServerFixture {
     private static final InetSocketAddress ALL_INTERFACES = new InetSocketAddress(0);
     private static final String PLAIN_RESPONSE =

@@ -1,5 +1,6 @@
 package io.kopra.server;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("multi-process")
 class NameCacheTest {
     private static final String HOSTS_PROPERTY = "jdk.net.hosts.file";
 

@@ -1,5 +1,6 @@
 package io.kopra.server;
 
+import org.junit.jupiter.api.Tag;
 import static io.kopra.server.Fixtures.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("multi-process")
 class NodeProcessTest {
     private static final int MAX_DESCRIPTOR_COUNT = 640;
 

@@ -1,5 +1,6 @@
 package io.kopra.server;
 
+import org.junit.jupiter.api.Tag;
 import static io.kopra.server.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -54,6 +55,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("multi-process")
 class NodeServerTest {
     private static final Duration ONE_DAY = Duration.ofDays(1);
     private static final ByteString KEY = ByteString.copyFromUtf8("secret-key");

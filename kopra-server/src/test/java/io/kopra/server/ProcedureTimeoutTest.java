@@ -1,5 +1,6 @@
 package io.kopra.server;
 
+import org.junit.jupiter.api.Tag;
 import static io.kopra.server.Fixtures.TIMEOUT;
 import static io.kopra.server.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Tag("multi-process")
 class ProcedureTimeoutTest {
     private static final Duration PROCEDURE_TIMEOUT = Duration.ofMillis(100);
     private static final Key COUNT_KEY = Key.fromText("count");

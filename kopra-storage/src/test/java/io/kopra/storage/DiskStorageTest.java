@@ -1,5 +1,6 @@
 package io.kopra.storage;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
+@Tag("slow")
 class DiskStorageTest {
     static final StorageSettings SETTINGS = new StorageSettings(
             StorageSettings.MIN_MEMORY_BYTES, 0, true, new WalSettings(64 << 10, 256 << 10, 1 << 20));

@@ -1,5 +1,6 @@
 package io.kopra.storage;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Kills a process that writes through the production storage. */
+@Tag("multi-process")
 class ProcessKillTest {
     private static final int VALUE_BYTES = 8_000;
     private static final int REDO_BATCH_COUNT = 10;

@@ -1,5 +1,6 @@
 package io.kopra.backup.repository;
 
+import org.junit.jupiter.api.Tag;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each partition has an idle group, which a backup reuses if it may, and a busy one, which it always writes. */
+@Tag("slow")
 class CommitProtocolTest {
     private static final int PARTITION_COUNT = 2;
     private static final String OLDEST_ID = "20270101-000000-001";

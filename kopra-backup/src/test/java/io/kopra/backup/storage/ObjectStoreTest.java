@@ -1,5 +1,6 @@
 package io.kopra.backup.storage;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("multi-process")
 class ObjectStoreTest {
     private static final ByteString CONTENT = ByteString.copyFromUtf8("0123456789");
 

@@ -1,5 +1,6 @@
 package io.kopra.backup.storage;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The timeout is below that of {@link RetryPolicy#DEFAULT}. */
 @Timeout(100)
+@Tag("slow")
 class S3StoreTest {
     private static final ByteString CONTENT = ByteString.copyFromUtf8("0123456789");
 

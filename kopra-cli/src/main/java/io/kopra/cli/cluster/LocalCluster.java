@@ -2,7 +2,6 @@ package io.kopra.cli.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.kopra.cli.Main;
 import io.kopra.cli.cluster.ManagedProcess.Signal;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.client.ClientConfig;
@@ -296,7 +295,7 @@ public final class LocalCluster {
                 .getProcess(node.name())
                 .startProcess(ManagedProcess.createJavaCommand(
                         state.computeNodeJvm().createOptions(extraOptions),
-                        Main.class,
+                        "io.kopra.cli.Main",
                         "start",
                         "--config",
                         getNodeConfigFile(node.getNodeName()).toString(),

@@ -35,12 +35,12 @@ record ManagedProcess(String name, Path identityFile, Path logFile) {
     private record Identity(long pid, String bootId, String startTicks) {}
 
     /** Returns a command that runs {@code mainClass} with this JVM's runtime, and its class path unless {@code javaOptions} have one. */
-    static List<String> createJavaCommand(List<String> javaOptions, Class<?> mainClass, String... arguments) {
+    static List<String> createJavaCommand(List<String> javaOptions, String mainClassName, String... arguments) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));
         command.addAll(javaOptions);
-        command.add(mainClass.getName());
+        command.add(mainClassName);
         command.addAll(List.of(arguments));
         return command;
     }

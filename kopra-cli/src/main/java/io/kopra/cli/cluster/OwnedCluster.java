@@ -25,7 +25,7 @@ public final class OwnedCluster implements AutoCloseable {
         LocalCluster cluster = new LocalCluster(directory);
         List<String> command = new ArrayList<>(List.of("setsid", "sh", "-c", "read -r line; exec \"$@\"", "watchdog"));
         command.addAll(ManagedProcess.createJavaCommand(
-                List.of(), OwnedCluster.class, cluster.getDirectory().toString()));
+                List.of(), OwnedCluster.class.getName(), cluster.getDirectory().toString()));
         Process watchdog = new ProcessBuilder(command)
                 .redirectOutput(Redirect.DISCARD)
                 .redirectError(Redirect.DISCARD)

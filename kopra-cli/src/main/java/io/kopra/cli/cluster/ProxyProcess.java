@@ -47,7 +47,7 @@ record ProxyProcess(ClusterDirectory directory) {
             List<String> options = new ArrayList<>(JvmOptions.LIBRARY);
             options.addAll(JAVA_OPTIONS);
             process.startProcess(ManagedProcess.createJavaCommand(
-                    options, ProxyMain.class, files.directory().toString()));
+                    options, ProxyMain.class.getName(), files.directory().toString()));
         }
         long deadlineNanos = System.nanoTime() + APPLY_TIMEOUT.toNanos();
         while (files.readAppliedVersion() != version) {

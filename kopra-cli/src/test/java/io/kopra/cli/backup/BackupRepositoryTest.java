@@ -1,5 +1,6 @@
 package io.kopra.cli.backup;
 
+import org.junit.jupiter.api.Tag;
 import static io.kopra.cli.backup.BackupRestoreTest.isOutboxEmpty;
 import static io.kopra.cli.backup.BackupRestoreTest.readCount;
 import static io.kopra.cli.backup.BackupRestoreTest.waitUntil;
@@ -76,6 +77,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
+@Tag("slow")
 class BackupRepositoryTest {
     private static final List<String> ACCOUNTS =
             IntStream.range(0, 100).mapToObj(index -> "account" + index).toList();

@@ -1,5 +1,6 @@
 package io.kopra.cli.backup;
 
+import org.junit.jupiter.api.Tag;
 import static io.kopra.cli.backup.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -77,6 +78,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
+@Tag("slow")
 class BackupRestoreTest {
     private static final Key KEY = Key.fromText("key");
 

@@ -1,5 +1,6 @@
 package io.kopra.cli.backup;
 
+import org.junit.jupiter.api.Tag;
 import static io.kopra.cli.backup.TestCluster.TIMEOUT;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * to "receiver". The newer backup, which is incremental, and the file both have that state.
  */
 @Timeout(120)
+@Tag("slow")
 class StoredBackupTest {
     private static final ByteString KEY = ByteString.copyFromUtf8("key");
 

@@ -1,5 +1,6 @@
 package io.kopra.cli.campaign;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("multi-process")
 class CampaignTest {
     @Test
     void findsNoViolationAndLeavesNoProcess(@TempDir Path parent) throws IOException {

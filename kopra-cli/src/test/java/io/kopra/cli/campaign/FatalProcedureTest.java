@@ -1,5 +1,6 @@
 package io.kopra.cli.campaign;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** With three sites, a second exit would stop the cluster. */
+@Tag("multi-process")
 class FatalProcedureTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final String NAME = ProcedureJars.PROCEDURE_NAME;

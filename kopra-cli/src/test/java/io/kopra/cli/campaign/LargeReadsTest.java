@@ -1,5 +1,6 @@
 package io.kopra.cli.campaign;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each test asks one node with a 460 MiB heap to hold over 800 MiB. The node may refuse, and must keep running. */
+@Tag("multi-process")
 class LargeReadsTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final int VALUE_COUNT = 12;

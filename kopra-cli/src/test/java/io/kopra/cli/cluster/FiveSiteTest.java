@@ -1,5 +1,6 @@
 package io.kopra.cli.cluster;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Faults of real processes. The tests share one cluster, which each leaves fully replicated. */
 @Timeout(180)
+@Tag("multi-process")
 class FiveSiteTest {
     @TempDir
     static Path directory;

@@ -1,5 +1,6 @@
 package io.kopra.cli.cluster;
 
+import org.junit.jupiter.api.Tag;
 import static io.kopra.cli.backup.GatedIncrement.COUNT_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Restarts each node with SIGTERM, as docs/operations.md describes an upgrade, while clients work at every site. */
 @Timeout(300)
+@Tag("multi-process")
 class RollingRestartTest {
     /** The default of the command line. */
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);

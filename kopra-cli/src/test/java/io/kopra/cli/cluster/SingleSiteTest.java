@@ -1,5 +1,6 @@
 package io.kopra.cli.cluster;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -46,6 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The data commands, their limits, and the life cycle of a cluster's processes. The tests share one node. */
 @Timeout(120)
+@Tag("multi-process")
 class SingleSiteTest {
     @TempDir
     static Path directory;

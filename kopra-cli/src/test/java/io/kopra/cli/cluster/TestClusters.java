@@ -29,7 +29,7 @@ public final class TestClusters {
     static Process startJava(Class<?> mainClass, String... arguments) throws IOException {
         List<String> options = new ArrayList<>(JvmOptions.LIBRARY);
         options.add("-XX:TieredStopAtLevel=1");
-        return new ProcessBuilder(ManagedProcess.createJavaCommand(options, mainClass, arguments))
+        return new ProcessBuilder(ManagedProcess.createJavaCommand(options, mainClass.getName(), arguments))
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
     }

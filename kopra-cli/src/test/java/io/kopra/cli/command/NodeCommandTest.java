@@ -1,5 +1,6 @@
 package io.kopra.cli.command;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the commands against node processes. */
+@Tag("multi-process")
 class NodeCommandTest {
     @TempDir
     Path directory;

@@ -1,5 +1,6 @@
 package io.kopra.cli.command;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
+@Tag("slow")
 class TimerCommandTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final String FUTURE_TIME = "2999-01-01T00:00:00Z";

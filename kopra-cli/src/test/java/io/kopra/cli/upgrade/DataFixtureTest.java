@@ -1,5 +1,6 @@
 package io.kopra.cli.upgrade;
 
+import org.junit.jupiter.api.Tag;
 import static io.kopra.cli.upgrade.FixtureCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 @ParameterizedClass
 @ValueSource(ints = {1, 3, 4, 5})
+@Tag("slow")
 class DataFixtureTest {
     @Parameter
     int formatVersion;

@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the planner and the operator's changes against members that copy a shard at once. */
+@Tag("slow")
 class MapPlannerTest {
     private static final int MAX_PEER_COUNT = 44;
     private static final long SHARD_BYTES = 1_000;

@@ -1,5 +1,6 @@
 package io.kopra.mailserver.james;
 
+import org.junit.jupiter.api.Tag;
 import io.kopra.mailserver.TestStore;
 import io.kopra.mailserver.account.Folders;
 import io.kopra.mailserver.account.SessionAccounts;
@@ -41,6 +42,7 @@ import org.junit.jupiter.api.extension.ExecutionCondition;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Runs the test suites that Apache James provides for a storage back end. docs/mail-server.md lists the skipped tests. */
+@Tag("slow")
 class JamesSuitesTest {
     private static final Set<String> OWNERS = Stream.concat(
                     Stream.of("user", "user1", "user2", "user_1", "user_2", "benwa", "bob", "boby"),

@@ -1,5 +1,6 @@
 package io.kopra.server.peer;
 
+import org.junit.jupiter.api.Tag;
 import static io.kopra.server.Fixtures.takeNext;
 import static io.kopra.server.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class PeerNetworkTest {
     /** Is never resolved: the dial addresses map it to the receiver's port. */
     private static final String PEER_ADDRESS = "peer.invalid:7400";

@@ -1,5 +1,6 @@
 package io.kopra.server.procedure;
 
+import org.junit.jupiter.api.Tag;
 import static io.kopra.server.Fixtures.TIMEOUT;
 import static io.kopra.server.Fixtures.waitUntil;
 import static io.kopra.server.procedure.MisbehavingProcedure.COUNT_KEY;
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("multi-process")
 class SupervisedProcedureTest {
     private static final MeterRegistry REGISTRY = new SimpleMeterRegistry();
     private static final MemoryLimits LIMITS = MemoryLimits.computeForHeap(64 << 20);

@@ -1,5 +1,6 @@
 package io.kopra.server.rpc;
 
+import org.junit.jupiter.api.Tag;
 import static io.kopra.server.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -51,6 +52,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
+@Tag("slow")
 class ConnectionLimiterTest {
     private static final ConnectionLimits LIMITS = new ConnectionLimits(3, 5, 3, 4 << 20);
     private static final Duration ONE_DAY = Duration.ofDays(1);

@@ -1,5 +1,6 @@
 package io.kopra.server.security;
 
+import org.junit.jupiter.api.Tag;
 import static io.kopra.server.Fixtures.takeNext;
 import static io.kopra.server.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -58,6 +59,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class AccessControlTest {
     private static final Duration ONE_DAY = Duration.ofDays(1);
 

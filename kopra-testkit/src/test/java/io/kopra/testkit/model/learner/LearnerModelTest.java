@@ -1,5 +1,6 @@
 package io.kopra.testkit.model.learner;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.testkit.model.ModelSearch;
@@ -11,6 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
+@Tag("slow")
 class LearnerModelTest {
     @SuppressWarnings("ImmutableEnumChecker") // Scope is a record of primitives.
     enum QuickScope {

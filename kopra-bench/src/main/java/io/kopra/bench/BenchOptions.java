@@ -197,6 +197,12 @@ public final class BenchOptions {
     public @Nullable Path interferenceConfigFile;
 
     @Option(
+            names = "--interference-rate",
+            paramLabel = "PER_SECOND",
+            description = "Start the requests of --interference at this rate, instead of keeping a number in flight.")
+    public int interferenceRate;
+
+    @Option(
             names = "--surge-factor",
             paramLabel = "FACTOR",
             description = "Multiplies --rate during the surge. Default: ${DEFAULT-VALUE}.")

@@ -107,7 +107,7 @@ public final class BenchRunner {
         workload.loadGroups();
         if (interference != null) {
             interference.loadGroups();
-            interference.startRequests();
+            interference.startRequests(options.interferenceRate);
         }
         Instant loadEndTime = Instant.now();
         Instant startTime = options.startTime == null ? loadEndTime : options.startTime;

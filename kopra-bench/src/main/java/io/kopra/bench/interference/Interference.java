@@ -1,5 +1,7 @@
 package io.kopra.bench.interference;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.RejectedExecutionException;
 import com.google.common.base.Throwables;
 import io.kopra.api.KopraException;
 import io.kopra.bench.measure.Findings;
@@ -18,6 +20,8 @@ import java.util.stream.IntStream;
 
 /** Keeps heavy requests of one kind in flight, through a client of its own. Its groups are at home in that client's site. */
 public final class Interference implements AutoCloseable {
+    private static final long MIN_SLEEP_NANOS = 1_000_000;
+
     private final InterferenceKind kind;
     private final HeavyRequests requests;
     private final List<String> groupIds;
@@ -52,9 +56,14 @@ public final class Interference implements AutoCloseable {
         }
     }
 
-    public void startRequests() {
+    /** Starts {@code ratePerSecond} requests a second if that is positive, and otherwise a closed loop. */
+    public void startRequests(int ratePerSecond) {
         Consumer<String> request = requests.createRequest(kind);
         startNanos = System.nanoTime();
+        if (ratePerSecond > 0) {
+            Thread.ofPlatform().daemon().start(() -> startAtRate(request, ratePerSecond));
+            return;
+        }
         for (int index = 0; index < kind.concurrency; index++) {
             String groupId = groupIds.get(index % groupIds.size());
             threads.execute(() -> repeatRequest(request, groupId));
@@ -68,14 +77,33 @@ public final class Interference implements AutoCloseable {
         return new InterferenceReport(kind.toString(), completedPerSecond, failedCount.sum());
     }
 
+    private void startAtRate(Consumer<String> request, int ratePerSecond) {
+        try {
+            for (long index = 0; ; index++) {
+                long delayNanos = startNanos + (long) (index * 1e9 / ratePerSecond) - System.nanoTime();
+                if (delayNanos > 0) {
+                    LockSupport.parkNanos(Math.max(delayNanos, MIN_SLEEP_NANOS));
+                }
+                String groupId = groupIds.get((int) (index % groupIds.size()));
+                threads.execute(() -> runRequest(request, groupId));
+            }
+        } catch (RejectedExecutionException _) {
+            // The requests have been stopped.
+        }
+    }
+
     private void repeatRequest(Consumer<String> request, String groupId) {
         while (!threads.isShutdown()) {
-            try {
-                request.accept(groupId);
-                completedCount.increment();
-            } catch (KopraException _) {
-                failedCount.increment();
-            }
+            runRequest(request, groupId);
+        }
+    }
+
+    private void runRequest(Consumer<String> request, String groupId) {
+        try {
+            request.accept(groupId);
+            completedCount.increment();
+        } catch (KopraException _) {
+            failedCount.increment();
         }
     }
 

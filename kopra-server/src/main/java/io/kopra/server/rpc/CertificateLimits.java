@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
-import java.util.logging.Logger;
 
 /**
  * Limits the rate of each certificate that overloads the node while others use it. Fair shares of a saturated event loop prevent
@@ -25,7 +24,7 @@ final class CertificateLimits {
     private static final long TRIAL_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** The event loop is congested in a period if it is busier than this, and is behind for over {@link #MAX_LATE_FRACTION} of the requests. */
-    private static final double MAX_BUSY_FRACTION = Double.parseDouble(System.getProperty("busy", "0.6"));
+    private static final double MAX_BUSY_FRACTION = 0.6;
 
     private static final double MAX_LATE_FRACTION = 0.03;
 
@@ -131,7 +130,6 @@ final class CertificateLimits {
         limitedIds.retainAll(usagesById.keySet());
         updateRates(elapsedNanos, isCongested);
         adjustSharedRate(isCongested, busyFraction < 0.5 ? FAST_INCREASE_FACTOR : INCREASE_FACTOR);
-        if (!limitedIds.isEmpty()) Logger.getGlobal().info("TRACE %.0f %.0f%% %s".formatted(sharedRate / 9, 100.0 * (busyNanos.getAsLong() - periodStartBusyNanos) / elapsedNanos, isCongested));
         updateLimitedIds(nowNanos);
         periodStartNanos = nowNanos;
         periodStartBusyNanos = busyNanos.getAsLong();
@@ -191,14 +189,12 @@ final class CertificateLimits {
             usage.limitEndNanos = nowNanos + usage.limitDurationNanos;
             sharedRate = limitedIds.isEmpty() ? INITIAL_FRACTION * usage.recentRate : sharedRate;
             limitedIds.add(certificateId);
-            Logger.getGlobal().info("Limiting %.0f %.0f".formatted(usage.recentRate / 9, reservedRate / 9));
         }
     }
 
     private void endLimitIfDue(long certificateId, Usage usage, boolean hasOtherCertificates, long nowNanos) {
         boolean isExpired = nowNanos - usage.limitEndNanos >= 0;
         if (isExpired || !hasOtherCertificates || nowNanos - usage.lastExcessNanos > RECENT_NANOS) {
-            Logger.getGlobal().info("End of limit " + isExpired + hasOtherCertificates);
             limitedIds.remove(certificateId);
             usage.trialEndNanos = nowNanos + (isExpired ? TRIAL_NANOS : 0);
             usage.limitDurationNanos =

@@ -30,7 +30,9 @@ import org.junit.jupiter.api.Test;
 class ArchitectureTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-            .withImportOption(location -> !location.contains("/proto/") && !location.contains("/test-classes/") && !location.contains("-tests.jar"))
+            .withImportOption(location -> !location.contains("/proto/")
+                    && !location.contains("/test-classes/")
+                    && !location.contains("-tests.jar"))
             .importPackages("io.kopra");
 
     private static final Pattern NONDETERMINISTIC_METHODS = Pattern.compile(
@@ -71,7 +73,13 @@ class ArchitectureTest {
     @Test
     void cliPackagesHaveNoCycle() {
         slices().matching("io.kopra.cli.(*)..").should().beFreeOfCycles().check(CLASSES);
-        noClasses().that().resideInAPackage("io.kopra.cli.*..").should().dependOnClassesThat().resideInAPackage("io.kopra.cli").check(CLASSES);
+        noClasses()
+                .that()
+                .resideInAPackage("io.kopra.cli.*..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("io.kopra.cli")
+                .check(CLASSES);
     }
 
     @Test

@@ -4,7 +4,6 @@ import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 
 /**
  * The {@link RequestWindow}s of one node. Reads and commits have separate ones, because a leader that refuses commits
@@ -19,10 +18,7 @@ final class NodeWindows {
     private final List<RequestWindow> windows;
     private boolean isTickScheduled;
 
-    NodeWindows(
-            EventLoop eventLoop,
-            Consumer<Operation> onResume,
-            Consumer<Operation> onFinish) {
+    NodeWindows(EventLoop eventLoop, Consumer<Operation> onResume, Consumer<Operation> onFinish) {
         this.eventLoop = eventLoop;
         readWindow = new RequestWindow(0, onResume, onFinish);
         commitWindow = new RequestWindow(0, onResume, onFinish);

@@ -1,6 +1,5 @@
 package io.kopra.server;
 
-import org.junit.jupiter.api.Tag;
 import static io.kopra.server.Fixtures.TIMEOUT;
 import static io.kopra.server.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +30,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,7 +1,5 @@
 package io.kopra.bench.interference;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.RejectedExecutionException;
 import com.google.common.base.Throwables;
 import io.kopra.api.KopraException;
 import io.kopra.bench.measure.Findings;
@@ -14,7 +12,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 

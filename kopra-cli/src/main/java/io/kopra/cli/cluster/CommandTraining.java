@@ -1,11 +1,7 @@
 package io.kopra.cli.cluster;
 
-import com.google.common.base.Splitter;
 import io.kopra.server.launch.JvmOptions;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.PrintStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,10 +39,16 @@ final class CommandTraining {
         List<String> javaOptions = new ArrayList<>(JvmOptions.LIBRARY);
         javaOptions.addAll(JvmOptions.SHORT_RUN);
         javaOptions.addAll(extraOptions);
-        List<String> command = ManagedProcess.createJavaCommand(javaOptions, "io.kopra.cli.TrainingMain", cluster.getClientConfigFile().toString());
+        List<String> command = ManagedProcess.createJavaCommand(
+                javaOptions,
+                "io.kopra.cli.TrainingMain",
+                cluster.getClientConfigFile().toString());
         command.addAll(commandLines);
         Path logFile = cluster.getDirectory().resolve("commands.log");
-        Process process = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logFile.toFile()).start();
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile())
+                .start();
         try {
             if (process.waitFor() != 0) {
                 throw new IOException("The training run failed. Its output:\n" + Files.readString(logFile));

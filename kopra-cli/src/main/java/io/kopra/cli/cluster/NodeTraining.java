@@ -35,7 +35,10 @@ final class NodeTraining {
             cluster.killNodes(List.of(RECORDING_NODE_NAME));
             options.javaOptions = recordingOptions;
             cluster.startCluster(options);
-            var _ = CommandTraining.runCommands(cluster, List.of(), OUTAGE_SITES.stream().map(site -> OUTAGE_COMMAND + site).toList());
+            var _ = CommandTraining.runCommands(
+                    cluster,
+                    List.of(),
+                    OUTAGE_SITES.stream().map(site -> OUTAGE_COMMAND + site).toList());
             // The JVM writes the cache as it exits.
             cluster.stopCluster(EXIT_TIMEOUT);
             return Files.readString(cluster.getLogFile(RECORDING_NODE_NAME));

@@ -1,6 +1,5 @@
 package io.kopra.cli.backup;
 
-import org.junit.jupiter.api.Tag;
 import static io.kopra.cli.backup.BackupRestoreTest.isOutboxEmpty;
 import static io.kopra.cli.backup.BackupRestoreTest.readCount;
 import static io.kopra.cli.backup.BackupRestoreTest.waitUntil;
@@ -70,6 +69,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

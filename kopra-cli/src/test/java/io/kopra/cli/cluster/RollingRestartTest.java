@@ -1,6 +1,5 @@
 package io.kopra.cli.cluster;
 
-import org.junit.jupiter.api.Tag;
 import static io.kopra.cli.backup.GatedIncrement.COUNT_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;

@@ -1,6 +1,5 @@
 package io.kopra.mailserver.james;
 
-import org.junit.jupiter.api.Tag;
 import io.kopra.mailserver.TestStore;
 import io.kopra.mailserver.account.Folders;
 import io.kopra.mailserver.account.SessionAccounts;
@@ -37,6 +36,7 @@ import org.apache.james.mailbox.store.user.SubscriptionMapper;
 import org.apache.james.mailbox.store.user.SubscriptionMapperTest;
 import org.apache.james.utils.UpdatableTickingClock;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.ConditionEvaluationResult;
 import org.junit.jupiter.api.extension.ExecutionCondition;
 import org.junit.jupiter.api.extension.RegisterExtension;

@@ -153,22 +153,28 @@ public final class AdmissionQueue implements Admission {
         });
     }
 
-    private void holdBatch(long certificateId, int cost, long byteCount, boolean isLive, long arrivalNanos, Batch batch) {
+    private void holdBatch(
+            long certificateId, int cost, long byteCount, boolean isLive, long arrivalNanos, Batch batch) {
         CertificateLoad load = loadsByCertificateId.getUnchecked(certificateId);
         addBytes(load, isLive, byteCount);
-        reactor.dispatchEvent(Priority.CLIENT, () -> limitedBatches.holdBatch(certificateId, cost, arrivalNanos, (waitNanos, isAdmitted) -> {
-            load.recordWait(waitNanos, arrivalNanos + waitNanos);
-            limits.recordRequests(certificateId, isAdmitted ? cost : 0, reactor.isKeepingUp(), arrivalNanos + waitNanos);
-            // This wait says nothing about the load of the event loop.
-            batch.finishWait(0, isAdmitted);
-            addBytes(load, isLive, -byteCount);
-        }));
+        reactor.dispatchEvent(
+                Priority.CLIENT,
+                () -> limitedBatches.holdBatch(certificateId, cost, arrivalNanos, (waitNanos, isAdmitted) -> {
+                    load.recordWait(waitNanos, arrivalNanos + waitNanos);
+                    limits.recordRequests(
+                            certificateId, isAdmitted ? cost : 0, reactor.isKeepingUp(), arrivalNanos + waitNanos);
+                    // This wait says nothing about the load of the event loop.
+                    batch.finishWait(0, isAdmitted);
+                    addBytes(load, isLive, -byteCount);
+                }));
     }
 
     private void finishWait(Flow flow, int cost, Batch batch, long arrivalNanos, long waitNanos) {
         boolean isAdmitted = delayLimit.admitRequests(waitNanos, arrivalNanos + waitNanos);
-        if (flow.certificateId() != UsageShares.DELIVERIES_ID) {
-            limits.recordRequests(flow.certificateId(), isAdmitted ? cost : 0, reactor.isKeepingUp(), arrivalNanos + waitNanos);
+        // The calls that nodes start themselves have no certificate id.
+        if (flow.certificateId() != 0 && flow.certificateId() != UsageShares.DELIVERIES_ID) {
+            limits.recordRequests(
+                    flow.certificateId(), isAdmitted ? cost : 0, reactor.isKeepingUp(), arrivalNanos + waitNanos);
         }
         if (waitNanos >= BACKLOG_WAIT_NANOS) {
             limits.recordExcess(flow.certificateId());

@@ -99,7 +99,9 @@ final class CertificateLimits {
     /** Returns infinity if the certificate has no limit. */
     double getRate(long certificateId) {
         Usage usage = usagesById.get(certificateId);
-        return usage != null && isLimited(certificateId) ? Math.max(sharedRate, usage.minRate) : Double.POSITIVE_INFINITY;
+        return usage != null && isLimited(certificateId)
+                ? Math.max(sharedRate, usage.minRate)
+                : Double.POSITIVE_INFINITY;
     }
 
     /** {@code cost} is 0 for refused requests. */
@@ -184,7 +186,9 @@ final class CertificateLimits {
 
     private void startLimitIfUnusual(long certificateId, Usage usage, long nowNanos) {
         double reservedRate = USUAL_RATE_FACTOR * usage.usualRateSum / historyWeight;
-        if (historyWeight >= MIN_HISTORY_PERIODS && usage.recentRate > reservedRate && nowNanos - usage.trialEndNanos >= 0) {
+        if (historyWeight >= MIN_HISTORY_PERIODS
+                && usage.recentRate > reservedRate
+                && nowNanos - usage.trialEndNanos >= 0) {
             usage.minRate = Math.max(reservedRate, MIN_FRACTION * usage.recentRate);
             usage.limitEndNanos = nowNanos + usage.limitDurationNanos;
             sharedRate = limitedIds.isEmpty() ? INITIAL_FRACTION * usage.recentRate : sharedRate;

@@ -38,7 +38,10 @@ final class LimitedBatches {
     }
 
     void holdBatch(long certificateId, int cost, long arrivalNanos, AdmissionQueue.Batch batch) {
-        bucketsByCertificateId.computeIfAbsent(certificateId, _ -> new Bucket()).batches.add(new HeldBatch(cost, arrivalNanos, batch));
+        bucketsByCertificateId
+                .computeIfAbsent(certificateId, _ -> new Bucket())
+                .batches
+                .add(new HeldBatch(cost, arrivalNanos, batch));
         scheduleTick();
     }
 
@@ -46,7 +49,11 @@ final class LimitedBatches {
         if (!isTickScheduled) {
             isTickScheduled = true;
             tickNanos = System.nanoTime();
-            var _ = reactor.getEventLoop().schedule(() -> reactor.submitEvent(Priority.CLIENT, this::runTick), TICK_NANOS, TimeUnit.NANOSECONDS);
+            var _ = reactor.getEventLoop()
+                    .schedule(
+                            () -> reactor.submitEvent(Priority.CLIENT, this::runTick),
+                            TICK_NANOS,
+                            TimeUnit.NANOSECONDS);
         }
     }
 

@@ -1,14 +1,13 @@
 package io.kopra.server.rpc;
 
-import java.util.logging.Logger;
 import com.google.common.util.concurrent.RateLimiter;
-import io.kopra.api.proto.OverloadScope;
 import com.google.protobuf.ByteString;
 import io.grpc.Deadline;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.OverloadScope;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestError;
@@ -29,6 +28,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes client requests, passes them through the {@link AdmissionQueue}, and executes or refuses them. */
@@ -148,7 +148,8 @@ public final class RequestQueue {
             maxEventCalls = isLimited ? MAX_LIMITED_CALLS_PER_EVENT : MAX_CALLS_PER_EVENT;
             waitError = isLimited ? RATE_LIMITED : QUEUE_SLOW;
             if (isLimited && limitLogRate.tryAcquire()) {
-                LOGGER.warning("Limiting the rate of a certificate that overloads the node: " + connection.getCredential().describeCertificate());
+                LOGGER.warning("Limiting the rate of a certificate that overloads the node: "
+                        + connection.getCredential().describeCertificate());
             }
             identity = connection.getCredential().getIdentity();
         }

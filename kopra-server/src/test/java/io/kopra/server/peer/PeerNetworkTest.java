@@ -1,6 +1,5 @@
 package io.kopra.server.peer;
 
-import org.junit.jupiter.api.Tag;
 import static io.kopra.server.Fixtures.takeNext;
 import static io.kopra.server.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,6 +31,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,6 +1,5 @@
 package io.kopra.server.procedure;
 
-import org.junit.jupiter.api.Tag;
 import static io.kopra.server.Fixtures.TIMEOUT;
 import static io.kopra.server.Fixtures.waitUntil;
 import static io.kopra.server.procedure.MisbehavingProcedure.COUNT_KEY;
@@ -38,6 +37,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,11 +1,11 @@
 package io.kopra.testkit.model.learner;
 
-import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.testkit.model.ModelSearch;
 import io.kopra.testkit.model.learner.LearnerModel.Scope;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -360,6 +360,8 @@ final class Dispatcher implements NodeEndpoint.Listener {
     private boolean sendIfUsable(NodeEndpoint endpoint, Operation operation) {
         boolean isUsable = endpoint.getSuspicionCause() == null
                 && !endpoint.isBusyStarting()
+                && !(operation.retryState.getResponse().getError().getCode() == ErrorCode.NO_MAJORITY
+                        && endpoint.hasJustLackedMajority())
                 && !(operation.getRequest().hasWatch() && !operation.ignoresWatchLimit && endpoint.isAtWatchLimit())
                 && !operation.failedEndpoints.contains(endpoint);
         if (isUsable && getWindows(endpoint).tryAcquireSlot(operation)) {

@@ -1,5 +1,6 @@
 package io.kopra.client;
 
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.ResponseBatch;
 import io.kopra.api.proto.ShardMap;
@@ -39,6 +40,7 @@ final class NodeEndpoint implements BatchStream.Listener {
 
     private static final long ROUND_TRIP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long SLOW_LINK_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long NO_MAJORITY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long WATCH_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Larger requests use their own connection, where they delay neither small requests nor probes. */
@@ -63,6 +65,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     private int bulkSilentTickCount;
     private long suspicionNanos;
     private boolean lacksShardMap;
+    private long noMajorityEndNanos = System.nanoTime();
     private boolean hasAnswered;
     private long minRoundTripNanos = Long.MAX_VALUE;
     private boolean isProbePending;
@@ -126,6 +129,11 @@ final class NodeEndpoint implements BatchStream.Listener {
     /** Returns whether the node is starting and has a request already. Refusing every client's retries would delay its start. */
     boolean isBusyStarting() {
         return redirect.getIsStarting() && mainStream != null && mainStream.hasOperations();
+    }
+
+    /** Returns whether the node's latest responses, a moment ago, were all {@code NO_MAJORITY}. New requests show when that ends. */
+    boolean hasJustLackedMajority() {
+        return System.nanoTime() - noMajorityEndNanos < 0;
     }
 
     void recordWatchLimit() {
@@ -233,6 +241,11 @@ final class NodeEndpoint implements BatchStream.Listener {
             redirect = batch.hasRedirect() ? batch.getRedirect() : redirect;
             suspicionCause = null;
             lacksShardMap = batch.getShardMapVersion() == 0;
+            if (batch.getResponsesCount() > 0) {
+                boolean lacksMajority = batch.getResponsesList().stream()
+                        .allMatch(response -> response.getError().getCode() == ErrorCode.NO_MAJORITY);
+                noMajorityEndNanos = System.nanoTime() + (lacksMajority ? NO_MAJORITY_NANOS : 0);
+            }
             lastAnswerNanos = System.nanoTime();
             hasAnswered = true;
             if (isProbePending && batch.getResponsesCount() == 0) {

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Redirect;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Succession;
 import io.kopra.api.proto.Writes;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,6 +75,24 @@ class RedirectTest extends FakeClusterFixture {
                 .forEach(CompletableFuture::join);
 
         assertThat(nodes).allMatch(node -> node.requests.size() < 10);
+    }
+
+    @Test
+    void repeatsFewRequestsWhileNoNodeHasAMajorityAndAllOnceOneHas() {
+        setHandlers(request -> createError(ErrorCode.NO_MAJORITY));
+        List<CompletableFuture<CommitOutcome>> commits = IntStream.range(0, 1_000)
+                .mapToObj(index -> client.getAsyncClient().commitWrites(GROUP, Writes.getDefaultInstance(), TIMEOUT))
+                .toList();
+        var unused = commitEmptyWrite(Duration.ofSeconds(1));
+        nodes.forEach(node -> node.requests.clear());
+        CommitOutcome refused = commitEmptyWrite(Duration.ofSeconds(1));
+
+        assertThat(refused).isInstanceOf(CommitOutcome.Refused.class);
+        // In that second, each commit has had at least one round of three nodes.
+
+        assertThat(nodes.stream().mapToInt(node -> node.requests.size()).sum()).isLessThan(3 * commits.size());
+        setHandlers(request -> Response.getDefaultInstance());
+        commits.forEach(commit -> commit.join().requireCommitted());
     }
 
     @Test

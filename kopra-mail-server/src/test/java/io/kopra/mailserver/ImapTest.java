@@ -347,6 +347,18 @@ class ImapTest extends ServerFixture {
         }
         bob.requireOk("COPY 1 INBOX");
         assertThat(bob.requireOk("STATUS INBOX (MESSAGES)")).contains("MESSAGES 2");
+        assertThat(bob.requireOk("FETCH 1 BODY[]")).contains(createMessage("a"));
+        assertThat(alice.requireOk("STATUS INBOX (UNSEEN)")).contains("UNSEEN 1");
+
+        alice.requireOk("SETMETADATA INBOX (/private/comment \"secret\" /shared/comment \"public\")");
+        String getEntries = "GETMETADATA %s (/private/comment /shared/comment)";
+        assertThat(bob.requireOk(getEntries.formatted(folder)))
+                .contains("public")
+                .doesNotContain("secret");
+        bob.requireOk("SETMETADATA " + folder + " (/private/comment \"other\")");
+        assertThat(alice.requireOk(getEntries.formatted("INBOX")))
+                .contains("secret")
+                .doesNotContain("other");
 
         alice.requireOk("DELETEACL INBOX " + BOB);
         assertThat(bob.runImap("FETCH 1 BODY.PEEK[]")).startsWith("* BYE");

@@ -62,7 +62,7 @@ public final class Tables {
             declareTable("subscription", SubscribedName.getDefaultInstance(), "mailbox_name");
 
     public static final Table<Annotation> ANNOTATIONS =
-            declareTable("annotation", Annotation.getDefaultInstance(), "folder_id", "key");
+            declareTable("annotation", Annotation.getDefaultInstance(), "folder_id", "key", "private_user");
 
     /** A superset of the folders of other accounts whose ACL names this one. */
     public static final Table<Grant> GRANTS = declareTable("grant", Grant.getDefaultInstance(), "owner", "folder_id");

@@ -53,6 +53,10 @@ public final class JobRunner {
         }
         GroupCaller caller = new GroupCaller(store.client(), job, RateLimiter.create(callsPerSecond), store.timeout());
         Map<Integer, PartitionResult> results = store.readResults(job);
+        if (job.runCount() > 1) {
+            progressPrinter.accept(
+                    "The job exists, so this run omits the groups that it has finished. To call them again, choose a new name");
+        }
         ProgressBar progress = new ProgressBar(progressPrinter, "Running", shardCount, "shards");
         // Adjacent partitions have the same nodes. In bit-reversed order, those in progress are spread over all nodes.
         List<Partition> partitions = Partition.listPartitions(shardCount, job.shardsPerPartition()).stream()

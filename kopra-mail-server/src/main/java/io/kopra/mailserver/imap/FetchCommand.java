@@ -33,6 +33,7 @@ import org.apache.james.imap.message.response.FetchResponse;
 import org.apache.james.mailbox.MessageUid;
 import org.apache.james.mailbox.ModSeq;
 import org.apache.james.mailbox.exception.MessageRangeException;
+import org.apache.james.mailbox.model.MailboxACL.Right;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,7 @@ record FetchCommand(CommandContext context, SelectedFolder selected, FetchReques
 
     StatusResponse fetchMessages() throws MessageRangeException {
         FetchData fetch = request.getFetch();
-        boolean setsSeen = fetch.isSetSeen() && !selected.isReadOnly();
+        boolean setsSeen = fetch.isSetSeen() && !selected.isReadOnly() && selected.hasRight(Right.WriteSeenFlag);
         // James checks the rights on a shared folder, and knows which messages a modifier excludes.
         boolean setsSeenHere = setsSeen
                 && selected.isOwnedByUser()

@@ -6,17 +6,19 @@ import io.kopra.mailserver.account.SessionAccounts;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.proto.Annotation;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import org.apache.james.mailbox.model.MailboxAnnotation;
 import org.apache.james.mailbox.model.MailboxAnnotationKey;
 import org.apache.james.mailbox.model.MailboxId;
 import org.apache.james.mailbox.store.mail.AnnotationMapper;
 
-/** The folder annotations of RFC 5464. */
-record KopraAnnotationMapper(SessionAccounts accounts) implements AnnotationMapper {
+/** The folder annotations of RFC 5464 that {@code user} sees: the shared ones, and that user's private ones. */
+record KopraAnnotationMapper(SessionAccounts accounts, String user) implements AnnotationMapper {
     @Override
     public List<MailboxAnnotation> getAllAnnotations(MailboxId mailboxId) {
         return Tables.ANNOTATIONS.readRows(getGroup(mailboxId), Selection.matchPrefix(getFolderId(mailboxId))).stream()
+                .filter(row -> row.getPrivateUser().equals(getPrivateUser(row.getKey())))
                 .map(row -> MailboxAnnotation.newInstance(new MailboxAnnotationKey(row.getKey()), row.getValue()))
                 .toList();
     }
@@ -41,8 +43,8 @@ record KopraAnnotationMapper(SessionAccounts accounts) implements AnnotationMapp
     @Override
     public void deleteAnnotation(MailboxId mailboxId, MailboxAnnotationKey key) {
         getGroup(mailboxId)
-                .runTransaction(transaction ->
-                        Tables.ANNOTATIONS.deleteRow(transaction, getFolderId(mailboxId), key.asString()));
+                .runTransaction(transaction -> Tables.ANNOTATIONS.deleteRow(
+                        transaction, getFolderId(mailboxId), key.asString(), getPrivateUser(key.asString())));
     }
 
     @Override
@@ -57,6 +59,7 @@ record KopraAnnotationMapper(SessionAccounts accounts) implements AnnotationMapp
                         Annotation.newBuilder()
                                 .setFolderId(getFolderId(mailboxId))
                                 .setKey(key)
+                                .setPrivateUser(getPrivateUser(key))
                                 .setValue(value)
                                 .build()));
     }
@@ -80,6 +83,11 @@ record KopraAnnotationMapper(SessionAccounts accounts) implements AnnotationMapp
     private static boolean isDescendant(MailboxAnnotationKey key, MailboxAnnotationKey ancestor, int maxDepth) {
         return (key.asString() + "/").startsWith(ancestor.asString() + "/")
                 && key.countComponents() - ancestor.countComponents() <= maxDepth;
+    }
+
+    /** Entry names are case-insensitive. Only those under /shared belong to no user. */
+    private String getPrivateUser(String key) {
+        return (key.toLowerCase(Locale.ROOT) + "/").startsWith("/shared/") ? "" : user;
     }
 
     private AccountGroup getGroup(MailboxId mailboxId) {

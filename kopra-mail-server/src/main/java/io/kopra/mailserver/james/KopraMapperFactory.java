@@ -34,7 +34,7 @@ final class KopraMapperFactory extends MailboxSessionMapperFactory {
 
     @Override
     public AnnotationMapper createAnnotationMapper(MailboxSession session) {
-        return new KopraAnnotationMapper(accounts);
+        return new KopraAnnotationMapper(accounts, session.getUser().asString());
     }
 
     @Override

@@ -4,6 +4,9 @@ import com.github.fge.lambdas.Throwing;
 import com.google.protobuf.ByteString;
 import io.kopra.mailstore.proto.UidBlock;
 import jakarta.mail.Flags;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.james.mailbox.MailboxSession;
 import org.apache.james.mailbox.MessageUid;
+import org.apache.james.mailbox.exception.MailboxException;
 import org.apache.james.mailbox.model.Mailbox;
 import org.apache.james.mailbox.model.MessageRange;
 import org.apache.james.mailbox.model.SearchQuery;
@@ -19,6 +23,7 @@ import org.apache.james.mailbox.store.mail.MessageMapper;
 import org.apache.james.mailbox.store.mail.model.MailboxMessage;
 import org.apache.james.mailbox.store.search.MessageSearches;
 import org.apache.james.mailbox.store.search.SimpleMessageSearchIndex;
+import org.apache.james.mime4j.MimeException;
 import org.jspecify.annotations.Nullable;
 import reactor.core.publisher.Flux;
 
@@ -40,8 +45,7 @@ final class StreamingSearchIndex extends SimpleMessageSearchIndex {
         List<SearchQuery.Criterion> conjuncts = query.getCriteria().stream()
                 .flatMap(StreamingSearchIndex::streamConjuncts)
                 .toList();
-        MessageSearches matcher =
-                new MessageSearches(Collections.emptyIterator(), query, new DefaultTextExtractor(), null, session);
+        MessageSearches matcher = createMatcher(query, session);
         KopraMessageMapper mapper = mappers.createMessageMapper(session);
         Function<UidBlock, ByteString> bitmap = conjuncts.size() == 1 ? findBitmap(conjuncts.getFirst()) : null;
         if (bitmap != null) {
@@ -54,6 +58,26 @@ final class StreamingSearchIndex extends SimpleMessageSearchIndex {
                                 message -> matcher.isMatch(criterion, message, query.getRecentMessageUids()))
                         .sneakyThrow())
                 .map(MailboxMessage::getUid);
+    }
+
+    private static MessageSearches createMatcher(SearchQuery query, MailboxSession session) {
+        return new MessageSearches(Collections.emptyIterator(), query, new DefaultTextExtractor(), null, session) {
+            @Override
+            public boolean isMatch(
+                    SearchQuery.Criterion criterion, MailboxMessage message, Collection<MessageUid> recentUids)
+                    throws MailboxException {
+                if (!(criterion instanceof SearchQuery.TextCriterion text)
+                        || (text.getType() != SearchQuery.Scope.BODY && text.getType() != SearchQuery.Scope.FULL)) {
+                    return super.isMatch(criterion, message, recentUids);
+                }
+                try (InputStream content = message.getFullContent()) {
+                    return new TextSearch(text.getOperator().getValue(), text.getType() == SearchQuery.Scope.FULL)
+                            .matchesMessage(content);
+                } catch (IOException | MimeException exception) {
+                    throw new MailboxException("Cannot search message " + message.getUid(), exception);
+                }
+            }
+        };
     }
 
     private static Stream<SearchQuery.Criterion> streamConjuncts(SearchQuery.Criterion criterion) {

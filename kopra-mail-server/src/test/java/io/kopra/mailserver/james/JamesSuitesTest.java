@@ -117,7 +117,7 @@ class JamesSuitesTest {
     class Annotations extends AnnotationMapperTest {
         @Override
         protected AnnotationMapper createAnnotationMapper() {
-            return new KopraAnnotationMapper(accounts);
+            return new KopraAnnotationMapper(accounts, "user@example.com");
         }
 
         @Override

@@ -1,0 +1,110 @@
+package io.kopra.mailserver.james;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import org.apache.james.mime4j.MimeException;
+import org.apache.james.mime4j.codec.DecodeMonitor;
+import org.apache.james.mime4j.codec.DecoderUtil;
+import org.apache.james.mime4j.message.DefaultBodyDescriptorBuilder;
+import org.apache.james.mime4j.stream.EntityState;
+import org.apache.james.mime4j.stream.Field;
+import org.apache.james.mime4j.stream.MimeConfig;
+import org.apache.james.mime4j.stream.MimeTokenStream;
+import org.apache.james.mime4j.stream.RecursionMode;
+import org.apache.james.mime4j.util.CharsetUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a text in the decoded parts of a message, ignoring case. James's matcher misses a match that follows a partial one or
+ * ends a part, and fails on an unknown charset or a long header.
+ */
+final class TextSearch {
+    private static final MimeConfig NO_LIMITS = MimeConfig.custom()
+            .setMaxContentLen(-1)
+            .setMaxHeaderCount(-1)
+            .setMaxHeaderLen(-1)
+            .setMaxLineLen(-1)
+            .build();
+
+    /** Each level adds stack frames to a read. Deeper parts are searched without decoding. */
+    private static final int MAX_DEPTH = 50;
+
+    private static final int BUFFER_CHARS = 8_192;
+
+    private final String foldedText;
+    private final boolean includesHeader;
+
+    /** {@code includesHeader} is of the message's own header. The headers of its parts belong to its body. */
+    TextSearch(String text, boolean includesHeader) {
+        this.foldedText = foldCase(text);
+        this.includesHeader = includesHeader;
+    }
+
+    boolean matchesMessage(InputStream message) throws IOException, MimeException {
+        MimeTokenStream tokens =
+                new MimeTokenStream(NO_LIMITS, DecodeMonitor.SILENT, new DefaultBodyDescriptorBuilder());
+        tokens.parse(message);
+        int depth = 0;
+        for (EntityState state = tokens.getState(); state != EntityState.T_END_OF_STREAM; state = tokens.next()) {
+            switch (state) {
+                case T_START_MESSAGE, T_START_BODYPART -> depth++;
+                case T_END_MESSAGE, T_END_BODYPART -> depth--;
+                case T_START_HEADER ->
+                    tokens.setRecursionMode(depth > MAX_DEPTH ? RecursionMode.M_FLAT : RecursionMode.M_RECURSE);
+                default -> {}
+            }
+            boolean isMatch = switch (state) {
+                case T_FIELD -> (includesHeader || depth > 1) && matchesField(tokens.getField());
+                case T_BODY ->
+                    matchesStream(
+                            tokens.getDecodedInputStream(),
+                            chooseCharset(tokens.getBodyDescriptor().getCharset()));
+                case T_PREAMBLE, T_EPILOGUE -> matchesStream(tokens.getInputStream(), StandardCharsets.UTF_8);
+                default -> foldedText.isEmpty();
+            };
+            if (isMatch) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean matchesField(Field field) {
+        String body = DecoderUtil.decodeEncodedWords(field.getBody(), DecodeMonitor.SILENT);
+        return foldCase(field.getName() + ": " + body).contains(foldedText);
+    }
+
+    private boolean matchesStream(InputStream input, Charset charset) throws IOException {
+        Reader reader = new InputStreamReader(input, charset);
+        char[] buffer = new char[Math.max(BUFFER_CHARS, foldedText.length())];
+        String window = "";
+        for (int charCount = reader.read(buffer); charCount >= 0; charCount = reader.read(buffer)) {
+            window = window.substring(Math.max(0, window.length() - foldedText.length()))
+                    + foldCase(new String(buffer, 0, charCount));
+            if (window.contains(foldedText)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** UTF-8 includes ASCII, and is what a part with no usable charset most likely has. */
+    private static Charset chooseCharset(@Nullable String name) {
+        Charset charset = Objects.requireNonNullElse(CharsetUtil.lookup(name), StandardCharsets.UTF_8);
+        return charset.equals(StandardCharsets.US_ASCII) ? StandardCharsets.UTF_8 : charset;
+    }
+
+    /** Maps each character alone, so the result does not depend on where a buffer ends. */
+    private static String foldCase(String text) {
+        char[] chars = text.toCharArray();
+        for (int index = 0; index < chars.length; index++) {
+            chars[index] = Character.toLowerCase(Character.toUpperCase(chars[index]));
+        }
+        return new String(chars);
+    }
+}

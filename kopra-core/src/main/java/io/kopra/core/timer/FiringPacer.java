@@ -7,13 +7,13 @@ import java.util.function.DoubleSupplier;
  * otherwise (journal/timers.md). One token fires one timer of one group, which takes three commits with its delivery.
  */
 final class FiringPacer {
-    /** Timers get this rate however slow other writes are. */
-    static final double MIN_TOKENS_PER_SECOND = 200;
+    /** Timers get this rate, or their usual one if that is higher, however slow other writes are. */
+    static final double MIN_TOKENS_PER_SECOND = 20;
 
-    static final double INITIAL_TOKENS_PER_SECOND = 500;
+    static final double INITIAL_TOKENS_PER_SECOND = 200;
 
     /** So many timers that are due at once wait for no token. */
-    static final double BURST_TOKENS = 128;
+    static final double BURST_TOKENS = 64;
 
     /** A further timer of the same firing costs only its delivery, which shares a batch with the others. */
     private static final double TOKENS_PER_FURTHER_TIMER = 0.125;
@@ -21,62 +21,80 @@ final class FiringPacer {
     /** A check of a group that another site fires. */
     private static final double TOKENS_PER_CHECK = 0.0625;
 
-    private static final double SLOW_START_INCREASE = 0.2;
-    private static final double STEADY_INCREASE = 0.04;
-    private static final double MIN_FACTOR = 0.8;
+    // The change of the rate in one tick, for each unit by which the pressure differs from 1.
+    private static final double SLOW_START_INCREASE = 0.25;
+    private static final double STEADY_INCREASE = 0.03;
+    private static final double DECREASE = 0.2;
+    private static final double MIN_FACTOR = 0.6;
+
+    /** The time over which the usual rate is averaged. */
+    private static final double USUAL_RATE_SECONDS = 10;
 
     /** After so many ticks below the limit, the rate says little about the current load. */
     private static final int MAX_UNLIMITED_TICKS = 150;
 
     private double tokensPerSecond = INITIAL_TOKENS_PER_SECOND;
+
+    /** The average use in the ticks that did not reach the limit. That load is steady traffic, and no burst. */
+    private double usualTokensPerSecond;
+
     private double tokenCount = BURST_TOKENS;
     private long refillNanos;
     private boolean isInSlowStart = true;
-    private boolean hasReachedLimit;
     private int unlimitedTickCount;
 
+    // Of the current tick.
+    private boolean hasReachedLimit;
+    private double usedTokenCount;
+
     void refillTokens(long nowNanos) {
-        double maxTokenCount = Math.max(BURST_TOKENS, tokensPerSecond / 50);
+        double maxTokenCount = Math.max(BURST_TOKENS, tokensPerSecond / 8);
         tokenCount = Math.min(maxTokenCount, tokenCount + tokensPerSecond * (nowNanos - refillNanos) / 1e9);
         refillNanos = nowNanos;
     }
 
-    boolean hasTokens() {
-        hasReachedLimit |= tokenCount <= 0;
-        return tokenCount > 0;
+    /** Called while a group waits. {@code hasCapacity} is false if the node has no room for another attempt. */
+    boolean permitsAttempt(boolean hasCapacity) {
+        boolean isPermitted = hasCapacity && tokenCount > 0;
+        hasReachedLimit |= !isPermitted;
+        return isPermitted;
     }
 
     /** Called before the group is loaded, which shows whether this node fires it. */
     void chargeAttempt() {
-        tokenCount -= 1;
+        chargeTokens(1);
     }
 
     void refundUnusedAttempt() {
-        tokenCount += 1 - TOKENS_PER_CHECK;
+        chargeTokens(TOKENS_PER_CHECK - 1);
     }
 
     void chargeFurtherTimers(long firedCount) {
-        tokenCount -= Math.max(0, firedCount - 1) * TOKENS_PER_FURTHER_TIMER;
+        chargeTokens(Math.max(0, firedCount - 1) * TOKENS_PER_FURTHER_TIMER);
     }
 
-    double getTokensPerSecond() {
-        return tokensPerSecond;
+    private void chargeTokens(double count) {
+        tokenCount -= count;
+        usedTokenCount += count;
     }
 
     /** Called once per tick, with {@link io.kopra.core.catchup.LiveLatency#pollPressure}. */
-    void updateRate(DoubleSupplier pressure) {
-        if (!hasReachedLimit) {
+    void updateRate(long tickNanos, DoubleSupplier pressure) {
+        if (hasReachedLimit) {
+            unlimitedTickCount = 0;
+            double headroom = 1 - pressure.getAsDouble();
+            isInSlowStart &= headroom > 0;
+            double gain = headroom < 0 ? DECREASE : isInSlowStart ? SLOW_START_INCREASE : STEADY_INCREASE;
+            tokensPerSecond *= Math.max(MIN_FACTOR, 1 + headroom * gain);
+        } else {
+            usualTokensPerSecond += (usedTokenCount - usualTokensPerSecond * tickNanos / 1e9) / USUAL_RATE_SECONDS;
             if (++unlimitedTickCount == MAX_UNLIMITED_TICKS) {
                 tokensPerSecond = INITIAL_TOKENS_PER_SECOND;
                 isInSlowStart = true;
             }
-            return;
         }
-        double headroom = 1 - pressure.getAsDouble();
-        isInSlowStart &= headroom > 0;
-        double factor = 1 + headroom * (isInSlowStart ? SLOW_START_INCREASE : STEADY_INCREASE);
-        tokensPerSecond = Math.max(MIN_TOKENS_PER_SECOND, tokensPerSecond * Math.max(MIN_FACTOR, factor));
+        tokensPerSecond = Math.max(tokensPerSecond, Math.max(MIN_TOKENS_PER_SECOND, 1.5 * usualTokensPerSecond));
         hasReachedLimit = false;
-        unlimitedTickCount = 0;
+        usedTokenCount = 0;
     }
 }

@@ -91,7 +91,7 @@ public final class TimerScheduler {
     }
 
     public void runTick(DoubleSupplier pressure) {
-        pacer.updateRate(pressure);
+        pacer.updateRate(intervals.getTickNanos(), pressure);
         getQueue(localVoter.topology().getSiteCount() - 1);
         if (!queues.stream().allMatch(DueQueue::isEmpty)) {
             scheduleStep(0);
@@ -221,7 +221,7 @@ public final class TimerScheduler {
     }
 
     private boolean canStartAttempt() {
-        return runningAttempts.size() < MAX_RUNNING_ATTEMPTS && !replicas.isBacklogged() && pacer.hasTokens();
+        return pacer.permitsAttempt(runningAttempts.size() < MAX_RUNNING_ATTEMPTS && !replicas.isBacklogged());
     }
 
     private void startAttempt(DueGroup group) {

@@ -8,12 +8,12 @@ import java.util.function.DoubleSupplier;
  */
 final class FiringPacer {
     /** Timers get this rate, or their usual one if that is higher, however slow other writes are. */
-    static final double MIN_TOKENS_PER_SECOND = 20;
+    private static final double MIN_TOKENS_PER_SECOND = 20;
 
-    static final double INITIAL_TOKENS_PER_SECOND = 200;
+    private static final double INITIAL_TOKENS_PER_SECOND = 200;
 
     /** So many timers that are due at once wait for no token. */
-    static final double BURST_TOKENS = 64;
+    private static final double BURST_TOKENS = 64;
 
     /** A further timer of the same firing costs only its delivery, which shares a batch with the others. */
     private static final double TOKENS_PER_FURTHER_TIMER = 0.125;
@@ -23,9 +23,9 @@ final class FiringPacer {
 
     // The change of the rate in one tick, for each unit by which the pressure differs from 1.
     private static final double SLOW_START_INCREASE = 0.25;
-    private static final double STEADY_INCREASE = 0.03;
-    private static final double DECREASE = 0.2;
-    private static final double MIN_FACTOR = 0.6;
+    private static final double STEADY_INCREASE = 0.08;
+    private static final double DECREASE = 0.12;
+    private static final double MIN_FACTOR = 0.75;
 
     /** The time over which the usual rate is averaged. */
     private static final double USUAL_RATE_SECONDS = 10;

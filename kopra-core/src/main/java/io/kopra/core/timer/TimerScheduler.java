@@ -1,5 +1,7 @@
 package io.kopra.core.timer;
 
+import io.kopra.core.proto.LoadReport;
+import io.kopra.core.cluster.LoadMonitor;
 import io.kopra.api.Counters;
 import io.kopra.api.proto.Response;
 import io.kopra.core.clock.ClusterClocks;
@@ -32,6 +34,7 @@ import java.util.function.DoubleSupplier;
 public final class TimerScheduler {
     private static final int CALL_TIMEOUT_MILLIS = 5_000;
     private static final int MAX_RUNNING_ATTEMPTS = 2_048;
+    private static final double OVERLOAD_PRESSURE = 2;
 
     /** Bounds the cost of the groups that wait for another site. */
     private static final int MAX_RECHECKS_PER_STEP = 16;
@@ -90,8 +93,12 @@ public final class TimerScheduler {
         }
     }
 
-    public void runTick(DoubleSupplier pressure) {
-        pacer.updateRate(intervals.getTickNanos(), pressure);
+    /** {@code pressure} is {@link io.kopra.core.catchup.LiveLatency#pollPressure}, and {@code load} is this node's report. */
+    public void runTick(DoubleSupplier pressure, LoadReport load) {
+        // The pressure is relative to recent latencies, so it misses an overload that follows a slow period.
+        boolean isOverloaded = LoadMonitor.isSlow(load) || load.getIsBacklogged();
+        pacer.updateRate(
+                intervals.getTickNanos(), () -> Math.max(pressure.getAsDouble(), isOverloaded ? OVERLOAD_PRESSURE : 0));
         getQueue(localVoter.topology().getSiteCount() - 1);
         if (!queues.stream().allMatch(DueQueue::isEmpty)) {
             scheduleStep(0);

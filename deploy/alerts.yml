@@ -88,6 +88,13 @@ groups:
         annotations:
           summary: "A queued message on {{ $labels.instance }} is more than five minutes old."
 
+      - alert: KopraTimerDelay
+        expr: kopra_oldest_due_timer_age_seconds > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A timer on {{ $labels.instance }} has been due for more than five minutes."
+
       - alert: KopraRestoreUnfinished
         expr: max(kopra_restore_unfinished) == 1
         for: 5m

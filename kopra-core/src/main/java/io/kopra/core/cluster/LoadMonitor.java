@@ -85,6 +85,9 @@ public final class LoadMonitor {
     /** Those of them that this node has caused itself. A leader also refuses writes because of its voters. */
     private int saturatedTicks;
 
+    /** As {@link #lateTicks}, with the current tick in the lowest bit: a client has sent a request. */
+    private int clientTicks;
+
     private long refusalCount;
 
     private long nextTickNanos = Long.MAX_VALUE;
@@ -135,6 +138,7 @@ public final class LoadMonitor {
 
     /** Records how long a batch of client requests has waited for the event loop. */
     public void recordRequestDelay(long delayNanos) {
+        clientTicks |= 1;
         requestDelays.recordDelay(delayNanos);
         requestHistogram.recordDelay(delayNanos);
         backlogDelays.recordDelay(delayNanos);
@@ -218,6 +222,13 @@ public final class LoadMonitor {
         return skippedTickCount;
     }
 
+    /** Returns whether this node or a responsive peer serves clients, whom background work could delay. */
+    public boolean hasClientTraffic() {
+        return ownReport.getHasClientTraffic()
+                || topology.getPeers().stream()
+                        .anyMatch(peer -> peer.isResponsive() && getReport(peer).getHasClientTraffic());
+    }
+
     /** Ends the measurements of one tick, and returns the result. */
     public LoadReport finishTick() {
         peerLoads.keySet().retainAll(topology.getPeers());
@@ -251,7 +262,10 @@ public final class LoadMonitor {
             overloadedTicks = (overloadedTicks << 1) | (isSaturated || hasRefused ? 1 : 0);
             saturatedTicks = (saturatedTicks << 1) | (isSaturated ? 1 : 0);
         }
+        boolean hasClientTraffic = 2 * countTicks(clientTicks, RATE_WINDOW_TICKS) > RATE_WINDOW_TICKS;
+        clientTicks <<= 1;
         ownReport = sampleRates()
+                .setHasClientTraffic(hasClientTraffic)
                 .setIsSaturated(countSaturatedTicks(WINDOW_TICKS) >= MIN_OVERLOADED_TICKS)
                 .setIsBacklogged(countSaturatedTicks(2) > 0)
                 .setLateTickCount(countLateTicks(WINDOW_TICKS))

@@ -529,7 +529,7 @@ final class Roles {
         overdueCheck.runDueChecks();
         liveLatency.sampleWrites(localVoter.topology(), runtime.events(), runtime.getNowNanos());
         backgroundRepair.resumeWork();
-        timerScheduler.runTick(liveLatency::pollPressure, loadMonitor.getOwnReport());
+        timerScheduler.runTick(loadMonitor, liveLatency);
         forkResolver.runTick();
         overwrittenEntries.runTick();
         rejectedRows.runTick();

@@ -78,7 +78,7 @@ final class FiringPacer {
         usedTokenCount += count;
     }
 
-    /** Called once per tick, with {@link io.kopra.core.catchup.LiveLatency#pollPressure}. */
+    /** Called once per tick. {@code pressure} has the scale of {@link io.kopra.core.catchup.LiveLatency#pollPressure}. */
     void updateRate(long tickNanos, DoubleSupplier pressure) {
         if (hasReachedLimit) {
             unlimitedTickCount = 0;

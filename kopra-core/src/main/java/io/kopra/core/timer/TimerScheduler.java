@@ -1,6 +1,6 @@
 package io.kopra.core.timer;
 
-import io.kopra.core.proto.LoadReport;
+import io.kopra.core.catchup.LiveLatency;
 import io.kopra.core.cluster.LoadMonitor;
 import io.kopra.api.Counters;
 import io.kopra.api.proto.Response;
@@ -25,7 +25,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.DoubleSupplier;
 
 /**
  * Submits a {@code TimerFiring} for each due group that this node should lead (journal/timers.md). Every full replica follows
@@ -34,7 +33,7 @@ import java.util.function.DoubleSupplier;
 public final class TimerScheduler {
     private static final int CALL_TIMEOUT_MILLIS = 5_000;
     private static final int MAX_RUNNING_ATTEMPTS = 2_048;
-    private static final double OVERLOAD_PRESSURE = 2;
+    private static final double OVERLOAD_PRESSURE = 3;
 
     /** Bounds the cost of the groups that wait for another site. */
     private static final int MAX_RECHECKS_PER_STEP = 16;
@@ -93,16 +92,21 @@ public final class TimerScheduler {
         }
     }
 
-    /** {@code pressure} is {@link io.kopra.core.catchup.LiveLatency#pollPressure}, and {@code load} is this node's report. */
-    public void runTick(DoubleSupplier pressure, LoadReport load) {
-        // The pressure is relative to recent latencies, so it misses an overload that follows a slow period.
-        boolean isOverloaded = LoadMonitor.isSlow(load) || load.getIsBacklogged();
-        pacer.updateRate(
-                intervals.getTickNanos(), () -> Math.max(pressure.getAsDouble(), isOverloaded ? OVERLOAD_PRESSURE : 0));
+    public void runTick(LoadMonitor load, LiveLatency latency) {
+        pacer.updateRate(intervals.getTickNanos(), () -> computePressure(load, latency));
         getQueue(localVoter.topology().getSiteCount() - 1);
         if (!queues.stream().allMatch(DueQueue::isEmpty)) {
             scheduleStep(0);
         }
+    }
+
+    /**
+     * Without clients, the late writes are the timers' own, so only an overload counts. With clients it counts too, because {@code
+     * latency} is relative to the recent past, and misses an overload that follows a slow period.
+     */
+    private static double computePressure(LoadMonitor load, LiveLatency latency) {
+        boolean isOverloaded = load.countLateTicks(2) == 2 || load.countSaturatedTicks(2) > 0;
+        return Math.max(isOverloaded ? OVERLOAD_PRESSURE : 0, load.hasClientTraffic() ? latency.pollPressure() : 0);
     }
 
     /** Returns for how long the oldest timer of this node's groups has been due, whichever site should fire it, or 0. */

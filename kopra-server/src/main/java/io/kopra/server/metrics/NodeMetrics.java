@@ -158,6 +158,7 @@ public final class NodeMetrics implements AutoCloseable {
         registerStatusGauge("standby.shards", NodeStatus::getStandbyShardCount);
         registerStatusGauge("lagging.groups", NodeStatus::getLaggingGroupCount);
         registerStatusGauge("outbox.groups", NodeStatus::getOutboxGroupCount);
+        registerStatusGauge("oldest.due.timer.age.seconds", status -> status.getOldestDueTimerAgeMillis() / 1e3);
         registerStatusGauge("oldest.message.age.seconds", status -> status.getOldestMessageAgeMillis() / 1e3);
         registerStatusGauge("restore.unfinished", status -> toNumber(status.getIsRestoring()));
         registerStatusGauge("dead.letters", NodeStatus::getDeadLetterCount);

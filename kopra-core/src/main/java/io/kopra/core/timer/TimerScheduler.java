@@ -1,11 +1,11 @@
 package io.kopra.core.timer;
 
-import io.kopra.core.catchup.LiveLatency;
-import io.kopra.core.cluster.LoadMonitor;
 import io.kopra.api.Counters;
 import io.kopra.api.proto.Response;
+import io.kopra.core.catchup.LiveLatency;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.clock.WallClocks;
+import io.kopra.core.cluster.LoadMonitor;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.paxos.LeaderChoice;
 import io.kopra.core.proto.Call;

@@ -1,0 +1,73 @@
+# What sustained the overload after an outage
+
+## Problem
+
+After the redesign of [successors](successors.md), a cut of site c at 200,000 transactions a second still failed requests, almost all of them after the heal.
+
+All 32-core runs here are single runs of `bench outage --outage-site c --groups 600000 --threads 4` with one node in each site, a warm-up of 25 to 30 s and a cut of 30 to 32 s. I used each run for another
+configuration instead of repeating one, so trust the counters more than the latencies. *Contended* means that the virtual CPUs waited for the host for over a minute in all.
+
+| At 5a70d388 | Failed | Stall | Writes in budget: before; from 8 s after the cut | After the heal, a second: elections; majority reads; fetches | Commits in batches after the heal |
+|---|---|---|---|---|---|
+| 200,000, one member a node | 741,158 | 3.8 s | 99; 14 to 28% | 1,000; 10,000; 5,000 to 13,000 | 56 to 78% |
+| Two members, contended | 58,511 | 6.6 s | 68; 47 to 67% | 1,400; 9,000; 3,900 | 75 to 81% |
+| Three members | 67,279 | 2.8 s | 88; 71 to 81% | Up to 2,300; 5,200; 15,000 | 56 to 92% |
+| 300,000, two to four members | 4.8 to 14 million | | 0% even before the cut | | |
+
+## Causes
+
+I counted each election, majority read, fetch, receipt and listed change by its cause, with one core for each node at 30,000 a second.
+
+1. **Peers shed blocks to the returning site.** It looked idle, since most of its shards were on standby. But it had not read its backlog, so every read of those blocks asked a majority, and every first write
+   needed an election. Worse, a substitution covers all shards. The site became the substitute of a, b and d, so every commit in its standby shards waited for its receipt, and every voter listed every entry to it.
+   That overloaded the peers further, and they shed more.
+2. **A substitution never ended under load.** It lasted while the peer had unread lists, which a busy peer always has.
+3. **A receipt took its proposal out of the batch.** The home stays a reader of its groups, so this hit a fifth of the writes even without the first cause.
+4. **Four entries were too few.** At three writes for each group and outage, many groups reached the fifth. Each then cost two placement changes, a witness's fetch, an election and some majority reads.
+5. **"Light load" was not light.** Loops that wait for a processor, or that run long iterations, use under 50%. In one run 3,000 shards returned at once, and fetches rose from 250 to 4,200 a second.
+6. **The client had its own lasting overload.** At 300,000, the nodes' loops were at 30% and refused nothing, while the generator took ten cores and failed most calls. Each client held its 262,144 calls, the collector
+   copied them again and again, and calls expired in the client's own queue and were then sent anyway. A surge on seven cores reproduced it: no recovery in the 22 s after its end.
+7. **The users of the dark site sent each request about 26 times.** Its node had 2.4 times its healthy request rate, from a tenth of its users. That was its 46% of a loop.
+
+The generator was also a limit by itself: one client thread carried b's and c's users, at 97%. `bench outage` now has a client in each site for each 100,000 a second.
+
+## Changes
+
+| Cause | Change | Effect that the counters attribute to it |
+|---|---|---|
+| 1, 2 | A site that is on standby in any shard, or reads a long backlog, receives no block. A substitution ends once the peer keeps up with its lists | One core a node: majority reads at c fell from 500 to under 30 a second, and its receipts for other homes from 1,400 to 0 |
+| 3 | The batch's tally has a bit for each receipt. A site with a receipt also counts as holding the entry, so no list repeats it | Proposals that left a batch at b: from 900 to under 60 a second, with the first two changes |
+| 4 | Roles and the skipped witness last for 32 entries | Fetches in the outage no longer rise to 1,700 a second. The lists grow, by at most the third of the writes that came after a group's fifth |
+| 5 | Light also means under 2,000 requests a second at each peer | Not seen again |
+| 6 | While calls fail and the client's loop is late, its limit is 250 ms of its work. An expired call is not sent | At 300,000 with two members, the warm-up's overload ended within 15 s. The extra clients have a share in that |
+| 7 | A retry skips a node that has just answered only `NO_MAJORITY`. First attempts are the probes | See the last table |
+| | The stream's minimum rate is a sixth of what it was, and its schedule is quadratic and twice as long | It starts slowly while the peers have the least capacity |
+| | No shedding between equally busy nodes. A prompt node takes blocks back although its loop looks full. The backoff grows only if a take-back has failed | Blocks that were shed in a warm-up had stayed away for a whole run of 100 s |
+
+With the changes for causes 1 to 6 and the quadratic schedule, but not its doubling:
+
+| | Failed | Stall | Writes in budget: before; from 6 s after the cut; after the heal | After the heal, a second: elections; majority reads; fetches | In batches |
+|---|---|---|---|---|---|
+| 200,000, two members, contended | 0 | 5.2 s | 82; 33 to 56; 4 to 20% | 70; 100; 1,000 | 95 to 99% |
+| The same, compiling every branch | 0 | 7.1 s | 58; 7 to 45; 10 to 21% | 70; 100; 500 | 98% |
+| Three members | 0 | 3.3 s | 86; 55 to 62; 27 to 34% | 60; 100; 700 | 96 to 100% |
+| 300,000, two members | 1.56 million | 10 s | 74; 0; 1% | 60; 120; 600 | 97 to 100% |
+| 300,000, three members, compiling every branch | 1.71 million | 12.7 s | 24; 0; 0% | 130; 150; 2,500 | 95 to 98% |
+
+A run with one member was lost to its host, for which the virtual CPUs waited 1,360 s.
+
+## Faulty variants of the receipts
+
+| Variant | Seeds of 1 to 300 that fail | Scripted test that fails |
+|---|---|---|
+| One receipt confirms the whole batch | 157 | `receiptForOneProposalConfirmsNoOtherInItsBatch` |
+| A receipt for any position of the group counts | 27 | None |
+VOTE_ROW
+
+## Wrong guesses and options
+
+- **I expected deoptimization to set the stall.** The trap limits of 0 from [cold-start.md](cold-start.md) made it longer, and cost a tenth of a loop. At this load, the stall is the time in which the successor works off 2 s of another site's requests.
+- **I required receivers to be prompt.** A restarted, overloaded node then could not shed to peers that are slow but keep up. Removed.
+- **Grants for a range of shards** would remove the receipts and their waits altogether. They change the lease rule, and need care at each hand-back. Batching the receipts changes no rule.
+- **A home could leave its idle groups with the successor's ballot,** since its next term continues the round. That saves 800 background announcements a second after a catch-up. Not landed: status and a test expect the home to lead.
+- **A listed change could be checked against the cached header** without decoding the replica. But that skips the check for forks, which needs the group's state.

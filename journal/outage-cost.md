@@ -62,7 +62,7 @@ A run with one member was lost to its host, for which the virtual CPUs waited 1,
 |---|---|---|
 | One receipt confirms the whole batch | 157 | `receiptForOneProposalConfirmsNoOtherInItsBatch` |
 | A receipt for any position of the group counts | 27 | None |
-VOTE_ROW
+| A receipt counts as a vote | 28, from 29 | None |
 
 ## Wrong guesses and options
 

@@ -101,8 +101,31 @@ final class GroupHistory {
     }
 
     void recordRefusal(long id, ErrorCode code) {
+        if (code == ErrorCode.TRANSACTION_UNDONE) {
+            requireTrue(
+                    executionsById.get(id).stream().anyMatch(execution -> isUndone(id, execution)),
+                    "refused commit",
+                    "Commit %d on %s got TRANSACTION_UNDONE, and no restore without it follows its execution",
+                    id,
+                    groupId);
+            return;
+        }
         refusalsById.put(id, code);
         checkNotRefused(id);
+    }
+
+    /** Returns whether a restore whose chunks have no record of commit {@code id} follows {@code execution}. */
+    private boolean isUndone(long id, HistoryNode execution) {
+        return resets.stream()
+                .filter(reset -> !deletions.contains(reset)
+                        && reset.position > execution.position
+                        && execution.isPrefixOf(reset))
+                .anyMatch(restore -> requestedCommits.values().stream()
+                        .map(CommitRequest::getRestoreChunk)
+                        .filter(chunk -> chunk.getRestoreId()
+                                == restore.state.getLastRestore().getRestoreId())
+                        .flatMap(chunk -> chunk.getTransactionRowsList().stream())
+                        .noneMatch(row -> ActionRegistry.decodeId(row.getKey()) == id));
     }
 
     void addNode(HistoryNode node) {

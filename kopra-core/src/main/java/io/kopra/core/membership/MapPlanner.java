@@ -1,5 +1,7 @@
 package io.kopra.core.membership;
 
+import java.util.Objects;
+import java.util.Arrays;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
@@ -270,6 +272,9 @@ final class MapPlanner {
     }
 
     private void moveShards(int site, List<Member> owners) {
+        if (owners.stream().allMatch(owner -> isSettled(owner, site))) {
+            return;
+        }
         MoveLimits limits = new MoveLimits(observations);
         Map<Integer, Member> ownersByShard = new LinkedHashMap<>();
         for (Member owner : owners) {
@@ -288,14 +293,8 @@ final class MapPlanner {
                 }
             });
         }
-        // The order of the reversed bits alternates between blocks, and so between the members that send and receive.
-        int unusedBitCount = Integer.numberOfLeadingZeros(shardMap.getShardsCount());
-        for (int step = 0; step < 1 << (Integer.SIZE - unusedBitCount); step++) {
-            int index = Integer.reverse(step) >>> unusedBitCount;
-            Member owner = ownersByShard.get(index);
-            if (owner == null) {
-                continue;
-            }
+        for (int index : orderShards(site, ownersByShard)) {
+            Member owner = Objects.requireNonNull(ownersByShard.get(index));
             int memberId = editor.getShard(index).getMemberIds(site);
             int targetId = owner.getMemberId();
             if (owner.getIsAbandoned()) {
@@ -307,6 +306,37 @@ final class MapPlanner {
                 limits.addMove(owner);
             }
         }
+    }
+
+    /** A plan runs on the event loop, and most sites have nothing to move. */
+    private boolean isSettled(Member owner, int site) {
+        return !owner.getIsAbandoned()
+                && TargetShards.getShards(owner).stream()
+                        .allMatch(index -> ShardRecords.getVoterId(editor.getShard(index), site) == owner.getMemberId()
+                                && editor.findLearnerId(index, site) == ShardRecords.NO_MEMBER);
+    }
+
+    /**
+     * Alternates between the ranges that have one sender and one receiver, so that all of those work, and goes through each in order.
+     * Scattered moves would split the term table, which every lease message carries, into thousands of ranges (journal/moves.md).
+     */
+    private int[] orderShards(int site, Map<Integer, Member> ownersByShard) {
+        long[] keys = new long[ownersByShard.size()];
+        int count = 0;
+        long offset = 0;
+        Member previousOwner = null;
+        int previousSourceId = ShardRecords.NO_MEMBER;
+        for (int index = 0; index < shardMap.getShardsCount(); index++) {
+            Member owner = ownersByShard.get(index);
+            int sourceId = ShardRecords.getSourceId(editor.getShard(index), site);
+            if (owner != null) {
+                offset = owner.equals(previousOwner) && sourceId == previousSourceId ? offset + 1 : 0;
+                keys[count++] = offset << Integer.SIZE | index;
+            }
+            previousOwner = owner;
+            previousSourceId = sourceId;
+        }
+        return Arrays.stream(keys).sorted().mapToInt(key -> (int) key).toArray();
     }
 
     /** Once all moves have ended, gives one epoch to the shards whose records are otherwise equal, so that they share batches. */

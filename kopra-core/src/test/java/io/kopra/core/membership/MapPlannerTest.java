@@ -303,6 +303,23 @@ class MapPlannerTest {
     }
 
     @Test
+    void movedShardsFormFewRanges() {
+        shardMap = createMap(3, 1, 1024);
+        MembershipChange.Builder change = MembershipChange.newBuilder();
+        change.getReplaceBuilder().setNodeName("a0").setNewNodeName("new").setNewAddress("new:1");
+        applyChange(change);
+        planOnce(Map.of(getMember("new").getMemberId(), 1L));
+
+        IntStream.range(0, 12).forEach(_ -> planOnce(Map.of()));
+
+        assertThat(joinCount).isStrictlyBetween(128, 1024);
+        assertThat(IntStream.range(1, 1024)
+                        .filter(index -> shardMap.getShards(index).getMemberIds(0)
+                                != shardMap.getShards(index - 1).getMemberIds(0)))
+                .hasSize(1);
+    }
+
+    @Test
     void refusesAnAddressChangeWithOneSite() {
         shardMap = createMap(1, 2, 64);
         MembershipChange.Builder change = MembershipChange.newBuilder()

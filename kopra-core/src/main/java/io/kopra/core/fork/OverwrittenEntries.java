@@ -17,8 +17,6 @@ import io.kopra.core.wire.Committed;
 import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.core.wire.StableNotice;
-import java.util.HashSet;
-import java.util.Set;
 
 /**
  * Saves the uncommitted entries that another ballot overwrites after this node has restarted or regained a majority. Normally no majority
@@ -27,7 +25,7 @@ import java.util.Set;
  * <p>It also saves the rows and committed entries that give way to a longer log whose history id at their position is unknown, while
  * a site that may have voted for them is silent or was just rebuilt.
  *
- * <p>A copy is deleted once all {@link RollbackSuspects} of its shard answer, and reported if one of them is rebuilt instead.
+ * <p>A copy is deleted once {@link RollbackSuspects} has verified its shard, and reported if a voter is rebuilt first.
  */
 public final class OverwrittenEntries {
     private final NodeRuntime runtime;
@@ -36,9 +34,6 @@ public final class OverwrittenEntries {
     private final ReplicaSaver saver;
     private final SavedCopies copies;
     private final RollbackSuspects suspects;
-
-    /** The copies whose shards had no suspects at the previous review. */
-    private Set<Long> confirmedCopyIds = Set.of();
 
     private long nextReviewNanos;
 
@@ -57,8 +52,7 @@ public final class OverwrittenEntries {
 
     private void saveEntries(Replica replica, long firstPosition) {
         // This process has acknowledged nothing that it has not committed.
-        if (suspects.findSuspectSites(replica.getShard()) != 0
-                && !localVoter.isOwnBallot(replica.getAcceptedBallot())) {
+        if (suspects.mayBeForked(replica.getShard()) && !localVoter.isOwnBallot(replica.getAcceptedBallot())) {
             saver.saveTail(replica, firstPosition);
         }
     }
@@ -101,7 +95,6 @@ public final class OverwrittenEntries {
         // A recovery or a forced start discards entries by design.
         long generation = ShardRecords.getGeneration(topology.getShardMap().getShards(replica.getShard()));
         if ((suspects.findSuspectSites(replica.getShard()) & ~replica.getState().getAbsentSites()) != 0
-                && topology.findVoters(replica.getShard()) != null
                 && replica.getState().getShardGeneration() == generation) {
             saver.saveInBackground(replica);
         }
@@ -116,19 +109,14 @@ public final class OverwrittenEntries {
     }
 
     private void reviewCopies() {
-        Set<Long> previousIds = confirmedCopyIds;
-        confirmedCopyIds = new HashSet<>();
         for (SavedCopyRecord record : copies.listRecords(SavedCopyRecord.Stage.UNCONFIRMED)) {
             int shard = topology.computeShard(record.getCopy().getGroupId());
             if (suspects.findRebuiltSites(shard) != 0) {
                 copies.saveRecord(record.toBuilder()
                         .setStage(SavedCopyRecord.Stage.REPORTED)
                         .build());
-            } else if (suspects.haveAllAnswered(shard)) {
-                confirmedCopyIds.add(record.getCopy().getCopyId());
-                if (previousIds.contains(record.getCopy().getCopyId())) {
-                    copies.deleteCopy(record);
-                }
+            } else if (suspects.isVerified(shard)) {
+                copies.deleteCopy(record);
             }
         }
     }

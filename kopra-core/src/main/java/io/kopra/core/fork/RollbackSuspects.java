@@ -3,7 +3,6 @@ package io.kopra.core.fork;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import io.kopra.api.proto.Join;
-import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.SiteSets;
@@ -13,8 +12,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The voters that may have been rolled back while this node was down or had no majority. Such a voter stops at this node's first
- * frame, and is then rebuilt. So one that answers is no suspect, also if it loses its disk later.
+ * Tells in which shards a voter may have been rolled back while this node was down or had no majority. Such a voter stops at the first
+ * frame of a peer that has seen its lost votes, and is then rebuilt. So a shard is <i>verified</i> once all its members have answered
+ * together for a lease duration, and a later loss of a disk is no reason for suspicion.
  */
 final class RollbackSuspects {
     /** How long after a reconnection or a rebuild the background repair may take to reach a group. */
@@ -23,22 +23,26 @@ final class RollbackSuspects {
     private final NodeRuntime runtime;
     private final Topology topology;
 
-    /** By shard, the sites whose member has not answered since the last reconnection. */
-    private final int[] unansweredSites;
+    /** By shard, for how many more ticks all members must answer. */
+    private final int[] unverifiedTickCounts;
 
-    /** By shard and site, the end of the window after the rebuild of a voter that had not answered. */
+    private final int ticksPerLease;
+
+    /** By shard and site, the end of the window after a rebuild that began before the shard was verified. */
     private final Table<Integer, Integer, Long> rebuildWindowEndNanos = HashBasedTable.create();
 
     private List<Integer> rebuildingShards = List.of();
     private List<VoterSet> voterSets = List.of();
     private long inspectedMapVersion;
     private long reconnectionWindowEndNanos;
-    private boolean hasUnansweredSites;
+    private boolean hasUnverifiedShards;
 
     RollbackSuspects(NodeRuntime runtime, LocalVoter localVoter) {
         this.runtime = runtime;
         topology = localVoter.topology();
-        unansweredSites = new int[topology.getShardMap().getShardsCount()];
+        ticksPerLease =
+                (int) (runtime.intervals().leaseNanos() / runtime.intervals().getTickNanos());
+        unverifiedTickCounts = new int[topology.getShardMap().getShardsCount()];
         reconnectionWindowEndNanos = runtime.getNowNanos();
         if (localVoter.incarnation() > 1) {
             startReconnection();
@@ -47,22 +51,27 @@ final class RollbackSuspects {
 
     private void startReconnection() {
         reconnectionWindowEndNanos = computeWindowEndNanos();
-        hasUnansweredSites = true;
-        Arrays.fill(unansweredSites, SiteSets.remove((1 << topology.getSiteCount()) - 1, topology.getSite()));
+        hasUnverifiedShards = true;
+        Arrays.fill(unverifiedTickCounts, ticksPerLease);
     }
 
-    /** Returns the sites whose lost votes may have forked a group of {@code shard} that no repair has reached yet. */
-    int findSuspectSites(int shard) {
+    /** Returns whether {@code shard} may have a fork that no repair has reached yet. */
+    boolean mayBeForked(int shard) {
         return runtime.getNowNanos() < reconnectionWindowEndNanos
-                ? unansweredSites[shard] | findRebuiltSites(shard)
-                : 0;
+                && (!isVerified(shard) || findRebuiltSites(shard) != 0);
     }
 
-    boolean haveAllAnswered(int shard) {
-        return unansweredSites[shard] == 0;
+    /** Returns the sites that are silent or rebuilt, if the shard {@link #mayBeForked}. */
+    int findSuspectSites(int shard) {
+        VoterSet voters = topology.findVoters(shard);
+        return voters == null || !mayBeForked(shard) ? 0 : findSilentSites(voters) | findRebuiltSites(shard);
     }
 
-    /** Returns the sites whose voter was lately rebuilt instead of answering. */
+    boolean isVerified(int shard) {
+        return unverifiedTickCounts[shard] == 0;
+    }
+
+    /** Returns the sites whose voter was lately rebuilt before the shard was verified. */
     int findRebuiltSites(int shard) {
         return rebuildWindowEndNanos.row(shard).entrySet().stream()
                 .filter(entry -> runtime.getNowNanos() < entry.getValue())
@@ -82,31 +91,34 @@ final class RollbackSuspects {
         }
         for (int shard : rebuildingShards) {
             for (Join join : topology.getShardMap().getShards(shard).getJoinsList()) {
-                if (SiteSets.contains(unansweredSites[shard] | findRebuiltSites(shard), join.getSite())) {
+                if (!isVerified(shard) || SiteSets.contains(findRebuiltSites(shard), join.getSite())) {
                     rebuildWindowEndNanos.put(shard, join.getSite(), computeWindowEndNanos());
                 }
             }
         }
-        if (hasMajorities && hasUnansweredSites) {
+        if (hasMajorities && hasUnverifiedShards) {
             recordAnswers();
         }
     }
 
     /** A shard moves away only while all its voters run. */
     private void recordAnswers() {
-        hasUnansweredSites = false;
-        for (int shard = 0; shard < unansweredSites.length; shard++) {
-            if (unansweredSites[shard] != 0) {
+        hasUnverifiedShards = false;
+        for (int shard = 0; shard < unverifiedTickCounts.length; shard++) {
+            if (!isVerified(shard)) {
                 VoterSet voters = topology.findVoters(shard);
-                unansweredSites[shard] &= voters == null ? 0 : ~voters.selectMemberSites(RollbackSuspects::hasAnswered);
-                hasUnansweredSites |= unansweredSites[shard] != 0;
+                unverifiedTickCounts[shard] = voters == null || findSilentSites(voters) == 0
+                        ? unverifiedTickCounts[shard] - 1
+                        : ticksPerLease;
+                hasUnverifiedShards |= !isVerified(shard);
             }
         }
     }
 
     /** A new peer counts as responsive before its first reply, which a rolled-back one never sends. */
-    private static boolean hasAnswered(Peer peer) {
-        return peer.isKnownResponsive() && peer.getRoundTripMicros() > 0;
+    private static int findSilentSites(VoterSet voters) {
+        return ((1 << voters.getSiteCount()) - 1)
+                & ~voters.selectMemberSites(peer -> peer.isKnownResponsive() && peer.getRoundTripMicros() > 0);
     }
 
     private long computeWindowEndNanos() {

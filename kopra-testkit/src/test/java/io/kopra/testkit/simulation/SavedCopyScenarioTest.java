@@ -129,12 +129,9 @@ class SavedCopyScenarioTest {
         script.runFor(LEASE_NANOS);
         script.getMachine(A).killProcess().run();
         script.commitWrite(B);
-        Runnable restart = script.getMachine(C).killProcess();
 
         heal.run();
         script.runUntil(() -> script.getCounter(A, "learned_entries") > 0);
-        restart.run();
-        script.runFor(LEASE_NANOS / 2);
         assertThat(findErasureBlocker(A)).get().asString().contains("has not yet decided");
         script.runFor(3 * LEASE_NANOS);
 
@@ -307,6 +304,29 @@ class SavedCopyScenarioTest {
         script.auditCluster();
 
         assertThat(forked.listReportedCopies()).isEmpty();
+    }
+
+    /** C has answered B since its rollback, of which only A knows. B never learns that C has committed the entry. */
+    @Test
+    void tailOfTheSecondSideIsSavedAlthoughTheRestoredLeaderHasAnswered() {
+        forked.commitPlacement(GROUP_ID, A, List.of(A, C));
+        script.runFor(LEASE_NANOS);
+        Runnable heal = forked.forkCluster(() -> commitWrites(A, 3), () -> {
+            int commitCount = forked.commits.size();
+            forked.submitWrite(GROUP_ID, C);
+            script.runUntil(() -> forked.commits.size() > commitCount);
+        });
+        Runnable deliverNotices = script.dropMessages(sent -> sent.senderSite() == C);
+
+        heal.run();
+        script.runUntil(() -> script.getMachine(C).getData().getMemberId() == 0);
+        deliverNotices.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(forked.listReportedCopies())
+                .extracting(SavedCopy::getCause)
+                .contains(SavedCopy.Cause.OVERWRITTEN_ENTRIES);
+        assertLostCommitsAreSaved();
     }
 
     /** B has answered the restarted witness C, so its later loss is no rollback during that restart. */

@@ -22,12 +22,44 @@ The controller also probed every member directly, and links stayed open for up t
 | Liveness from the peers' heartbeats | The planner needs each member's own report, under the current map |
 | Rotating the second relay | In a site's outage every relay would dial every dead node |
 
-`ScaleScenarioTest` loses a relay and adds a node. With 100 nodes, a node sent at most 30 KB of maps for a version, an idle node sent to at most 41 others, and the busiest sent 11% more frames than the mean.
-Those bytes leave out the commit of the map's row, which is still the whole map: 46 KB to each voter of the system shard, or 117 KB at 1,000 nodes.
-With 15 real nodes, the controller sent 16 KB for each version and node, down from 93 KB.
+`ScaleScenarioTest` loses a relay and adds a node. Whole maps, in frames and in the system group's row, are compressed with Zstandard.
 
-**Not done.** A client still connects to each node of its site that it has requests for, and fetches whole maps. Sending through a bounded set of gateways would forward most requests at 1,000 nodes,
-and a gateway has no failure detector for a node of its own site.
+| Measure | Before the compression | After |
+|---|---|---|
+| 1,000 simulated nodes, a map of 102 KB: the most bytes of maps that a node sent for one version | 205 KB, without the row | 118 KB, with the row |
+| 15 real nodes: the controller's bytes for each version and node; 93 KB without deltas | 16 KB | 6.6 KB |
+
+Among 1,000 idle nodes, one sent to at most 78 others, and the busiest sent 27% more frames than the mean. The mean, 80 frames a second, is the same with 70 nodes.
+That run takes six minutes on one core, in a heap of 9 GB. A third of the time is the checker, which records each member's epoch of each shard.
+
+## Faulty variants
+
+Seeds have at most about 15 nodes, so none used a relay. Half of them now allow only two or three relays. `MapDistributionScenarioTest` catches each of these:
+
+| Variant | Fault |
+|---|---|
+| A delta's hash is not compared | A map undoes its predecessor's change, and a node with that predecessor gets the delta from the base |
+| Bases never expire; no whole map is sent | A node can apply no delta |
+| A delta omits the removed members | A node is removed. The hash keeps this safe, so the test counts whole maps |
+| A relay does not pass a map on | A member hears only from its relay |
+| No second path to a silent member | A relay fails, or only its link to the member |
+| A relay repeats its last reports | A member fails behind a live relay |
+
+The seeds found a real bug within minutes, in about one of 150. If the first member of every subtree failed, all members were probed through those, the controller too. All were then silent, so no other relay was chosen, for good.
+The controller is now the relay of its own subtree, which raised its receivers from 48 to 78.
+
+## Clients
+
+A client that failed over connected to every voter of the shard, so an outage of its site connected it to all 1,000 nodes for good.
+
+| Option | Verdict |
+|---|---|
+| A bounded set of gateways | Not built. Most requests would be forwarded, and a gateway has no failure detector for a node of its own site |
+| Close the least recently used connection | Not built. Groups are spread evenly, so a limit below the working set costs a handshake for most requests |
+| Rank unconnected nodes by their site's round trip, and connect only to the first | Chosen, above 64 nodes. A node's failure makes its site's distance unknown, so the next failover tries the sites in parallel again |
+
+With 200 nodes in each site, a client has 200 connections, up to 64 more for direct commits, and about 200 more during an outage. Idle ones to other sites close, after a node's own timeout for read-only transactions; no test waits for that.
+A client still fetches whole, uncompressed maps, at most two a second.
 
 ## A false conflict
 
@@ -38,3 +70,6 @@ It now sends that query while no controller probes it. `survivorGetsTheMapOfALos
 
 A node refuses data whose map has another address for it, because that reveals another cluster's directory. `previous_address` lifts this for one address. The process then only asks for maps until
 `node set-address` has committed its address, so a copy of a running node cannot announce a restart. From there it is an ordinary start without a sync watermark. Letting a node publish its own address would let any copy of a disk take over.
+
+With one site that check has no peer to ask. A process that restarted at the old address, from the old disk, served stale reads and acknowledged commits. Making each start wait for the system shard's node
+would tie every restart to one machine, so such a cluster refuses the change.

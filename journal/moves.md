@@ -51,8 +51,27 @@ Single runs, with all nodes and the load on four cores of a shared machine. The 
 | `mail` at 2,000 a second on 20,000 groups, in budget: before and during a replacement | 97.6%, 82.1%; none failed |
 | The same before and during the kill and rebuild of a node | 99.1%, 68.6%; none failed |
 
-The target of one point in budget is missed. A new JVM compiles on the same four cores, and each cutover makes its sources store all changed headers;
-neither cause was isolated. The rate of large rows, with a target of 400 MB/s across a site, was not measured.
+Later single runs, with the nodes and the load on three shared cores. `kopra-bench/moves/measure.py` repeats the cases with `mail` and the lost node's rows.
+
+| Measure | Result | Target |
+|---|---|---|
+| Time without the site's vote in a planned move under `mail`, from the map, polled every 0.1 or 0.2 s. Four runs of 330 to 1,852 shards | Median 3.1 to 3.6 s, maximum 4.1 to 4.5 s | 5 s |
+| A wiped node, from its admission until it votes in all shards: 800 shards under `mail`; 4,096 shards with 1.5 GB | 5 s; 8 s | |
+| That node's rows of 2 KB, with a kill after 702 of about 1,500 MB | Up to 94 MB/s. The restarted node repeated no finished group: the last samples of both processes add up to 1,227 MB. About 39 CPU seconds at the receiver, with two starts, and 28 at the sources | Resumes |
+| A lost node's rows, to three other nodes, with 11 nodes and a build on the three cores | 56 MB/s | 400 MB/s; **not shown** |
+| `mail` at 500 a second, three sites, 800 shards, in budget: before, during and after a replacement | 99.6%, 95.5%, 99.9%. It was 97% once the new JVM had compiled. None failed | One point; **missed** |
+| The same during the 50 s after a node was wiped | 94.6%: 82, 70 and 95% in the first three 5 s, then 99%. None failed | One point; **missed** |
+| The same at 600 a second, five sites, 4,096 shards, which saturates the cores | 99.6%, and 83.4% during a replacement. None failed | |
+| Simulator, batches for 800 concurrent commits in 256 shards: one node in each site, new and after two replacements | 13, 13 | As in a new cluster |
+| The same with four nodes in each site, new and grown from three | 32, 81 | **Missed**; [more voter sets](assignment.md#tuning-the-balancer) |
+
+The wiped node was a whole site, whose third of the requests must cross a link until it is back. For a replacement, a profile showed these costs:
+
+| Cost | Change |
+|---|---|
+| Shards moved in the order of their reversed bits. Each moved shard has a new term, so the term table had up to thousands of ranges, and every lease message and listing carries it. Parsing and merging it took 28% of the new node's samples, and the runs of takeovers 6 to 8% on the others | Each range moves in order. The merge alone then took 7%, and the parsing and the runs less than 3%. The nodes' CPU fell from 2.04 to 1.83 cores in one pair of runs; the share in budget did not show it |
+| The controller's plans took 9% of its samples | A site with nothing to move is skipped. Not measured by itself |
+| Each map with a cutover makes its sources store all changed headers, about once a second | None. It is negligible at this rate, and is the first suspect at a high one. A checkpoint of only the joining shards would do |
 
 ## Faulty variants
 
@@ -63,12 +82,12 @@ Each is a one-line change of the production code. L is `LearnerScenarioTest`, B 
 | No feed (1) | L `busyGroupIsCopiedOnce…` |
 | A learner stays ready after a gap (2) | L `cutoverWaitsForALearner…` |
 | Voters trim during a cutover (3) | L `votersKeepTheEntriesOfACutover` |
-| A listed log replaces the learner's commits (4) | Survived the first tests. `learnerKeepsCommits…` was written for it, and has not run against it |
+| A listed log replaces the learner's commits (4) | L `learnerKeepsCommits…`, which was written for it |
 | A listed, or a forwarded, commit position is stable (5) | The safety checks, in two and three tests of L |
 | An accepted ballot is copied without its tail (6) | L `cutoverCopiesATail…` |
 | The cutover lists no group (7) | The safety checks, in three tests of L |
 | The cutover omits unresolved groups | L `cutoverListsACommitToAReader…` |
-| The cutover waits for no lease (9) | Survived the first tests. `cutoverWaitsOneLease…` was written for it, and has not run against it |
+| The cutover waits for no lease (9) | L `cutoverWaitsOneLease…`, which was written for it |
 | A learner, or a retained copy, counts in a listing (10, 11) | L `learnerCountsInNoListing`, `retainedCopyCountsInNoListing` |
 | The former voter is not retained (12) | The safety checks, in three tests |
 | A backfill is reported without rows (12, 17) | The safety checks, in five or more tests |
@@ -78,7 +97,7 @@ Each is a one-line change of the production code. L is `LearnerScenarioTest`, B 
 | A voter without rows reports an applied position (16) | B `memberWithoutRowsVotes…` |
 | A voter without rows is intact (17) | B `emptyNodeIsNotAdmitted…`, L `voterWithoutRowsHoldsUp…` |
 | A demoted site needs no backfill | Survived the first tests. `demotedSiteIsNotIntact…` was written for it, and has not run against it |
-| Rows below the stable position are installed (18) | Survived the first tests. `rowsBelowTheStablePosition…` was written for it, and has not run against it |
+| Rows below the stable position are installed (18) | Not caught, also not by `rowsBelowTheStablePosition…`. By reading, the comparison of history ids refuses those rows too |
 | A replica trims while it fetches rows | L `busyGroupIsCopiedOnce…` |
 
 Rules 8 and 15 are code that this change left as it was, and got no new variant. The variants did not run on random seeds.
@@ -90,12 +109,14 @@ Rules 8 and 15 are code that this change left as it was, and got no new variant.
   The `retention` check found it. A changed replica now counts as in use, and a record for a replica that has left the cache stops the node.
 - After that deletion, the learner waited for another map before it started again (one seed in 1,500).
 - I assumed that the windows of the streams bound the rows in flight. A chunk ends only after a whole row, so 40 streams carried 8.4 MB with windows of 128 KB. A source now has one budget for each receiver.
-- A joining member that saw a fork of equal length ignored the other side and left no mark. It now compares histories once it votes. No test covers that.
+- A joining member that saw a fork of equal length ignored the other side and left no mark. It now compares histories once it votes (`MovedForkScenarioTest`).
 - A node committed a map through the system group while another member still decided maps alone in a recovery, and both used one version. That is now refused.
+- **A backfill and an admission waited for each other** (one seed). A demoted site kept its flag until the demotion was stable, and fetched no rows. The demotion needed a site that had lost its disk, whose admission needed that backfill to end. A flagged replica now always fetches rows.
+- **Two rules still assumed that a join copies rows.** A voter whose disk filled during its backfill could never be replaced, because a learner waits for all backfills; its shard now moves as from a node that is down.
+  And the check of free space counted only joins, which end in seconds, so a dead node's neighbor took more than its disk held. It now counts backfills.
 
 ## Not built
 
-- No command ends a backfill whose rows a rollback of a majority has destroyed.
 - A cluster with one site still cannot move shards.
 - A rebuilt member fetches no rows before it votes, so a join that cannot end leaves the shard with one copy less than it could have.
 - Other sites still choose a voter without rows as a leader, which passes the call on.

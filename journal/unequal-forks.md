@@ -12,7 +12,17 @@ None had differing rows. The check counted fork reports too.
 `ForkChecker` replaces that check in runs with a loss. Two checksums of one history id must be equal, and each rejection must be between two branches of the checker's tree.
 It was not run on the last two seeds themselves. `RecoveryForkScenarioTest` scripts all three cases.
 
-A lead: a joiner ignores the sources that conflict with its own replica. If only a former voter has the other side, that side leaves with it and is not saved. No seed showed that.
+## A side that only a former voter holds
+
+A node that was cut off with one side, and whose shards moved meanwhile, deleted that side when it returned. `MovedForkScenarioTest` showed it in five of five schedules.
+
+| Option | Verdict |
+|---|---|
+| Keep the data if the node sees a voter's rollback | It is no longer that voter's peer, and the restored WAL may have passed the lost one |
+| The learner reports a fork between its sources | Covers only a former voter that runs during the move |
+| Compare before the deletion | Built, as `ReleaseCheck`. It sends only the groups with retained entries or an absent site, so a healthy move costs one scan of the headers |
+
+A group is saved if a voter's history conflicts with it, or a majority's logs all end before its commit. A leaving member that runs is removed only after its checks. A run without a permitted loss now fails if any node counts a conflict.
 
 ## Logs of unequal length
 
@@ -41,6 +51,11 @@ Its price is false reports. In 120 seeds from 31,001,000, with 2,319 faults and 
 - A new shard generation excuses the discard. Without that, both recovery scenarios reported the entries that the operator had given up.
 - A witness's trim in the ballot of its entries needs no proof.
 
+One disk replacement within ten minutes of a restart still left reports, hundreds in a test with five sites. The time since the reconnection was the only criterion.
+The window now closes once all voters of the shard have answered together for a lease (`RollbackSuspects`). A rebuild that overlaps a node's outage still gives false reports.
+
+My first version cleared each voter by its own answer, and lost a commit in `ForkSimulationTest`. A restored leader does answer the peers of its own side, until a node of the other side returns.
+
 I first guessed that a resync saved nothing because a new peer counts as responsive. The cause was that `LocalVoter.findVoters` is null until the disk is verified.
 
 ## Rejected rows
@@ -62,7 +77,9 @@ An incremental backup skips a group whose position and id are unchanged. It cann
 | A resync replaces rejected rows; a save ends after one page | `RejectedRowsScenarioTest`, once extended for them |
 | A conflicting message is admitted; a rejected replica rejects others; a reset without a save; the priority ignores rows; a save omits stored entries | `SavedCopyScenarioTest` |
 | A witness trims without a comparison; every voter is a suspect | `SavedCopyScenarioTest`, in tests written for them |
+| No check before a release; it saves every group; a joiner reports no fork | `MovedForkScenarioTest` |
+| Answers never close the window; one voter's answer clears it | `SavedCopyScenarioTest` |
 | A save omits the entries on the heap | `ForkSimulationTest` |
-| A rejected side of a fork takes no mark | Not caught. The test written for it shows that no current read gets the rejected rows, also without the mark; the reason was not traced |
+| A rejected side of a fork takes no mark | `rejectedReplicaServesNoLocalRead…`. The first test for it sent one read, which lacked the clock evidence to be local |
 
 No test covers the comparison in `EntryReplay`, or takes a real backup after a rejection.

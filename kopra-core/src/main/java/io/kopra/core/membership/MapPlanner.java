@@ -330,7 +330,7 @@ final class MapPlanner {
             Member owner = ownersByShard.get(index);
             int sourceId = ShardRecords.getSourceId(editor.getShard(index), site);
             if (owner != null) {
-                offset = owner.equals(previousOwner) && sourceId == previousSourceId ? offset + 1 : 0;
+                offset = Objects.equals(owner, previousOwner) && sourceId == previousSourceId ? offset + 1 : 0;
                 keys[count++] = offset << Integer.SIZE | index;
             }
             previousOwner = owner;

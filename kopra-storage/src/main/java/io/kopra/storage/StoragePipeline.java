@@ -227,6 +227,6 @@ final class StoragePipeline {
     }
 
     private static List<StorageBatch> extractBatches(List<Submission> run) {
-        return run.stream().map(Submission::batch).toList();
+        return Lists.transform(run, Submission::batch);
     }
 }

@@ -32,8 +32,10 @@ public record LocalVoter(Topology topology, ShardTerms terms, int incarnation, l
         return ClientPositions.computeBaseOffset(topology.getShardMap(), getShard(replica));
     }
 
+    /** Prefers the record that equal shards share, which is in the processor's caches. */
     private Shard getShard(Replica replica) {
-        return topology.getShardMap().getShards(replica.getShard());
+        VoterSet voters = topology.findVoters(replica.getShard());
+        return voters == null ? topology.getShardMap().getShards(replica.getShard()) : voters.getRecord();
     }
 
     /** Returns the replica's commit position as requests and responses name it. */

@@ -538,9 +538,14 @@ public final class Replica {
 
     /** Returns whether the unwritten effects are more than {@code maxCount}, or larger than {@code maxBytes}. */
     public boolean exceedsUnwrittenEffects(int maxCount, int maxBytes) {
-        return unwrittenEffects != null
-                && (unwrittenEffects.size() > maxCount
-                        || unwrittenEffects.stream().mapToLong(ByteString::size).sum() > maxBytes);
+        if (unwrittenEffects == null || unwrittenEffects.size() > maxCount) {
+            return unwrittenEffects != null;
+        }
+        long byteCount = 0;
+        for (ByteString effects : unwrittenEffects) {
+            byteCount += effects.size();
+        }
+        return byteCount > maxBytes;
     }
 
     /** Returns the number of effects that were applied to the rows since this object was created. */
@@ -789,7 +794,7 @@ public final class Replica {
     private void commitNextEntry(Effector effector) {
         Entry entry = getEntry(commitPosition + 1);
         commitPosition++;
-        tailBytes -= measureEntry(entry);
+        tailBytes = hasTail() ? tailBytes - measureEntry(entry) : 0;
         setState(entry.getState());
         if (commitPosition == 1 && !Placements.isRowSite(placement, site)) {
             hasRows = false;

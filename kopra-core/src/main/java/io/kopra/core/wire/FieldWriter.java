@@ -16,12 +16,12 @@ import java.util.List;
  * fields are appended to a chunk that is never overwritten, and payloads are shared, so the result needs no copy.
  */
 public final class FieldWriter {
-    private static final int CHUNK_BYTES = 4096;
+    private static final int CHUNK_BYTES = 8192;
     private static final int MAX_VARINT_BYTES = 10;
     private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
 
-    /** A reference costs about 100 bytes of objects. */
-    private static final int MIN_SHARED_BYTES = 256;
+    /** A reference costs about 100 bytes of objects, and a cache miss for each of them in the thread that copies the result. */
+    private static final int MIN_SHARED_BYTES = 2048;
 
     /** The bytes that precede those of {@link #chunk} from {@link #pieceOffset}. */
     private final List<ByteString> pieces = new ArrayList<>();

@@ -42,7 +42,7 @@ public final class Reactor {
     private static final long LOADED_NANOS = Duration.ofMillis(100).toNanos();
 
     /** The interval is this multiple of the mean iteration, within its limits. So cheap iterations are not delayed much. */
-    private static final int INTERVAL_WORK_FACTOR = 4;
+    private static final int INTERVAL_WORK_FACTOR = 3;
     /** The longest interval, divided by the shortest. */
     private static final int INTERVAL_RANGE_FACTOR = 3;
     /** Netty lets the owner be set only once. It uses the field only in {@code inEventLoop}. */

@@ -300,6 +300,10 @@ final class Dispatcher implements NodeEndpoint.Listener {
             endpoints.forEach(NodeEndpoint::verifyConnection);
         }
         for (NodeEndpoint endpoint : endpoints) {
+            if (!route.localEndpoints().contains(endpoint)) {
+                // Otherwise the other site would become the home of a group that this commit creates.
+                operation.retryState.recordRedirect(router.getSite());
+            }
             if (sendIfUsable(endpoint, operation)) {
                 return;
             }

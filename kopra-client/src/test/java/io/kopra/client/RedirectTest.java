@@ -45,6 +45,20 @@ class RedirectTest extends FakeClusterFixture {
     }
 
     @Test
+    void commitThatFailsOverNamesTheClientsSite() {
+        home.redirect = Redirect.getDefaultInstance();
+        waitUntilRoutedTo(home);
+        nodes.forEach(node -> node.requests.clear());
+        home.handler = request -> createError(ErrorCode.UNAVAILABLE);
+
+        commitEmptyWrite(TIMEOUT).requireCommitted();
+
+        assertThat(nodes.stream().skip(1).flatMap(node -> node.requests.stream()))
+                .extracting(request -> request.getCommit().getRedirectingSite())
+                .containsExactly("a");
+    }
+
+    @Test
     void learnsTheSuccessorOfAFailedNodeFromAnotherSite() {
         nodes.get(1).redirect = REDIRECT_TO_C.toBuilder()
                 .setSuccessions(1, REDIRECT_TO_C.getSuccessions(1).toBuilder().setServingSite("b"))

@@ -53,7 +53,8 @@ public final class ShardTerms {
     }
 
     public int getTerm(int shard, int originSite) {
-        return maxTerms[originSite] == 0 ? 0 : terms[shard][originSite]; }
+        return maxTerms[originSite] == 0 ? 0 : terms[shard][originSite];
+    }
 
     /** Returns the site whose term is the current one for the rounds that {@code originSite} has won. */
     public int getHolderSite(int shard, int originSite) {

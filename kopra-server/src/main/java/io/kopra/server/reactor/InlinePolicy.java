@@ -5,7 +5,7 @@ import java.time.Duration;
 /** Decides whether the event loop runs jobs itself. That saves CPU, but lengthens its iterations. */
 final class InlinePolicy {
     /** Of the interval, for the mean iteration with its jobs. */
-    private static final double MAX_BUSY_FRACTION = 0.5;
+    private static final double MAX_BUSY_FRACTION = 0.75;
     /** A busy loop still runs this many, which takes less time than waiting for a worker. */
     private static final int MAX_JOBS_WHILE_BUSY = 8;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.ReadTransaction;
 import io.kopra.mailstore.Tables;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -45,6 +46,28 @@ class ImapTest extends ServerFixture {
         assertThat(client.requireOk("STATUS Work (MESSAGES UNSEEN UIDNEXT)"))
                 .contains("MESSAGES 6", "UNSEEN 3", "UIDNEXT 7");
         assertThat(client.requireOk("STATUS INBOX (MESSAGES)")).contains("MESSAGES 0");
+    }
+
+    @Test
+    void servesAndSearchesAHeaderWithRawUtf8() throws IOException {
+        TestClient client = selectInbox(server, ALICE);
+        String subject = encodeUtf8("Subject: Привет");
+        client.appendMessage(
+                "INBOX",
+                encodeUtf8("From: Zoë <z@example.org>\r\n") + subject + "\r\nDate: 1 Mar 2026 23:30 -0800\r\n\r\nhello\r\n");
+
+        assertThat(client.requireOk("FETCH 1 (BODY.PEEK[HEADER.FIELDS (Subject)])")).contains(subject).doesNotContain("From");
+        assertThat(client.requireOk("FETCH 1 (BODY.PEEK[HEADER.FIELDS.NOT (From)]<9.12>)")).contains("{12}", encodeUtf8("Привет"));
+        assertThat(client.requireOk("FETCH 1 ENVELOPE")).contains("=?UTF-8?B?0J/RgNC40LLQtdGC?=", "=?ISO-8859-1?B?Wm/r?=\" NIL \"z\" \"example.org\"");
+        for (String key : List.of("SUBJECT {12+}\r\n" + encodeUtf8("привет"), "FROM {4+}\r\n" + encodeUtf8("Zoë"), "SENTON 1-Mar-2026")) {
+            assertThat(client.requireOk("SEARCH CHARSET UTF-8 " + key)).as(key).startsWith("* SEARCH 1");
+        }
+        assertThat(client.requireOk("SEARCH SENTSINCE 2-Mar-2026")).doesNotContain("SEARCH 1");
+    }
+
+    /** {@link TestClient} sends one byte for each character. */
+    private static String encodeUtf8(String text) {
+        return new String(text.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
     }
 
     @Test

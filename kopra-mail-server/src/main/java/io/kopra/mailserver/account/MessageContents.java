@@ -1,5 +1,8 @@
 package io.kopra.mailserver.account;
 
+import com.google.common.collect.Iterators;
+import java.util.function.Supplier;
+import java.util.function.Consumer;
 import com.google.common.collect.AbstractIterator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -47,6 +50,8 @@ public final class MessageContents {
         this.group = group;
     }
 
+    private Consumer<LoadedMessage> loadListener = _ -> {};
+
     /** A message with its head, and with {@code bytes} that extend at least to the end of its header. */
     public record LoadedMessage(StoredMessage message, ContentHead head, Content bytes) {}
 
@@ -79,6 +84,16 @@ public final class MessageContents {
         }
     }
 
+    /** Passes each message that {@link #loadMessages} returns during {@code action} to {@code listener}. */
+    public <T> T callWithListener(Consumer<LoadedMessage> listener, Supplier<T> action) {
+        loadListener = listener;
+        try {
+            return action.get();
+        } finally {
+            loadListener = _ -> {};
+        }
+    }
+
     /** Caches the rows that {@link #loadMessages} reads first. */
     public void prefetchContents(Iterator<StoredMessage> messages, boolean includesBody) {
         group.prefetchRows(listKeys(takeBatch(messages, includesBody), includesBody).stream()
@@ -88,6 +103,13 @@ public final class MessageContents {
 
     /** Reads a batch of contents at a time, and omits a message that has been expunged since its row was read. */
     public Iterator<LoadedMessage> loadMessages(Iterator<StoredMessage> messages, boolean includesBody) {
+        return Iterators.transform(loadBatches(messages, includesBody), loaded -> {
+            loadListener.accept(loaded);
+            return loaded;
+        });
+    }
+
+    private Iterator<LoadedMessage> loadBatches(Iterator<StoredMessage> messages, boolean includesBody) {
         return new AbstractIterator<>() {
             private Iterator<StoredMessage> batch = Collections.emptyIterator();
             private final Map<Key, ByteString> values = new HashMap<>();

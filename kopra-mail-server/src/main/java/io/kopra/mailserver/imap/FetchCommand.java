@@ -71,13 +71,14 @@ record FetchCommand(CommandContext context, SelectedFolder selected, FetchReques
                 Responses.encodeIntervals(uids),
                 setsSeen && !setsSeenHere ? fetch : convertToPeek(fetch),
                 request.getTag());
-        return context.runJamesProcessor(
+        EightBitHeaders headers = new EightBitHeaders(selected, fetch.getBodyElements());
+        return selected.getAccount().contents().callWithListener(headers::addMessage, () -> context.runJamesProcessor(
                 resolvedRequest,
                 response -> response instanceof FetchResponse message
                         ? addFlags(
-                                message,
+                                headers.correctResponse(message),
                                 changesByNumber.get(message.getMessageNumber().asInt()))
-                        : response);
+                        : response));
     }
 
     /** Returns the UIDs to fetch. James would read a range that is outside the folder's UIDs as an open range. */

@@ -1,5 +1,7 @@
 package io.kopra.mailserver.james;
 
+import java.time.ZoneOffset;
+import java.time.LocalDate;
 import com.github.fge.lambdas.Throwing;
 import com.google.protobuf.ByteString;
 import io.kopra.mailstore.proto.UidBlock;
@@ -66,6 +68,10 @@ final class StreamingSearchIndex extends SimpleMessageSearchIndex {
             public boolean isMatch(
                     SearchQuery.Criterion criterion, MailboxMessage message, Collection<MessageUid> recentUids)
                     throws MailboxException {
+                if (criterion instanceof SearchQuery.HeaderCriterion header) {
+                    Boolean isMatch = matchHeader(header, message);
+                    return isMatch != null ? isMatch : super.isMatch(criterion, message, recentUids);
+                }
                 if (!(criterion instanceof SearchQuery.TextCriterion text)
                         || (text.getType() != SearchQuery.Scope.BODY && text.getType() != SearchQuery.Scope.FULL)) {
                     return super.isMatch(criterion, message, recentUids);
@@ -77,6 +83,32 @@ final class StreamingSearchIndex extends SimpleMessageSearchIndex {
                     throw new MailboxException("Cannot search message " + message.getUid(), exception);
                 }
             }
+        };
+    }
+
+    /** Returns null if James decides. It misses raw UTF-8, and compares days in UTC, where RFC 3501 ignores the zone. */
+    private static @Nullable Boolean matchHeader(SearchQuery.HeaderCriterion criterion, MailboxMessage message)
+            throws MailboxException {
+        RawHeader header;
+        try (InputStream content = message.getHeaderContent()) {
+            header = new RawHeader(ByteString.readFrom(content));
+        } catch (IOException exception) {
+            throw new MailboxException("Cannot search message " + message.getUid(), exception);
+        }
+        String name = criterion.getHeaderName();
+        return switch (criterion.getOperator()) {
+            case SearchQuery.ContainsOperator text when header.containsText(name, text.getValue()) -> true;
+            case SearchQuery.AddressOperator text when header.containsText(name, text.getAddress()) -> true;
+            case SearchQuery.DateOperator date ->
+                header.findDay(name)
+                        .map(day -> day.compareTo(LocalDate.ofInstant(date.getDate().toInstant(), ZoneOffset.UTC)))
+                        .map(order -> switch (date.getType()) {
+                            case BEFORE -> order < 0;
+                            case ON -> order == 0;
+                            case AFTER -> order > 0;
+                        })
+                        .orElse(null);
+            default -> null;
         };
     }
 

@@ -100,7 +100,7 @@ final class TextSearch {
     }
 
     /** Maps each character alone, so the result does not depend on where a buffer ends. */
-    private static String foldCase(String text) {
+    static String foldCase(String text) {
         char[] chars = text.toCharArray();
         for (int index = 0; index < chars.length; index++) {
             chars[index] = Character.toLowerCase(Character.toUpperCase(chars[index]));

@@ -54,12 +54,18 @@ class ImapTest extends ServerFixture {
         String subject = encodeUtf8("Subject: Привет");
         client.appendMessage(
                 "INBOX",
-                encodeUtf8("From: Zoë <z@example.org>\r\n") + subject + "\r\nDate: 1 Mar 2026 23:30 -0800\r\n\r\nhello\r\n");
+                encodeUtf8("From: Zoë <z@example.org>\r\n") + subject
+                        + "\r\nDate: 1 Mar 2026 23:30 -0800\r\n\r\nhello\r\n");
 
-        assertThat(client.requireOk("FETCH 1 (BODY.PEEK[HEADER.FIELDS (Subject)])")).contains(subject).doesNotContain("From");
-        assertThat(client.requireOk("FETCH 1 (BODY.PEEK[HEADER.FIELDS.NOT (From)]<9.12>)")).contains("{12}", encodeUtf8("Привет"));
-        assertThat(client.requireOk("FETCH 1 ENVELOPE")).contains("=?UTF-8?B?0J/RgNC40LLQtdGC?=", "=?ISO-8859-1?B?Wm/r?=\" NIL \"z\" \"example.org\"");
-        for (String key : List.of("SUBJECT {12+}\r\n" + encodeUtf8("привет"), "FROM {4+}\r\n" + encodeUtf8("Zoë"), "SENTON 1-Mar-2026")) {
+        assertThat(client.requireOk("FETCH 1 (BODY.PEEK[HEADER.FIELDS (Subject)])"))
+                .contains(subject)
+                .doesNotContain("From");
+        assertThat(client.requireOk("FETCH 1 (BODY.PEEK[HEADER.FIELDS.NOT (From)]<9.12>)"))
+                .contains("{12}", encodeUtf8("Привет"));
+        assertThat(client.requireOk("FETCH 1 ENVELOPE"))
+                .contains("=?UTF-8?B?0J/RgNC40LLQtdGC?=", "=?ISO-8859-1?B?Wm/r?=\" NIL \"z\" \"example.org\"");
+        for (String key : List.of(
+                "SUBJECT {12+}\r\n" + encodeUtf8("привет"), "FROM {4+}\r\n" + encodeUtf8("Zoë"), "SENTON 1-Mar-2026")) {
             assertThat(client.requireOk("SEARCH CHARSET UTF-8 " + key)).as(key).startsWith("* SEARCH 1");
         }
         assertThat(client.requireOk("SEARCH SENTSINCE 2-Mar-2026")).doesNotContain("SEARCH 1");

@@ -45,9 +45,12 @@ final class EightBitHeaders {
     }
 
     void addMessage(LoadedMessage loaded) {
-        boolean isWholeHeader = loaded.head().getData().size() == loaded.message().getHeaderBytes();
+        boolean isWholeHeader =
+                loaded.head().getData().size() == loaded.message().getHeaderBytes();
         if (isWholeHeader && RawHeader.hasEightBitBytes(loaded.head().getData())) {
-            selected.findSequenceNumber(loaded.message().getUid()).ifPresent(number -> headersByNumber.put(number, new RawHeader(loaded.head().getData())));
+            selected.findSequenceNumber(loaded.message().getUid())
+                    .ifPresent(number -> headersByNumber.put(
+                            number, new RawHeader(loaded.head().getData())));
         }
     }
 
@@ -65,12 +68,16 @@ final class EightBitHeaders {
                     response.getModSeq(),
                     response.getInternalDate(),
                     response.getSize(),
-                    response.getEnvelope() == null ? null : new EnvelopeBuilder().buildEnvelope(header.convertToAscii()),
+                    response.getEnvelope() == null
+                            ? null
+                            : new EnvelopeBuilder().buildEnvelope(header.convertToAscii()),
                     response.getBody(),
                     response.getBodyStructure(),
                     response.getElements() == null
                             ? null
-                            : response.getElements().stream().map(element -> correctElement(element, header)).toList(),
+                            : response.getElements().stream()
+                                    .map(element -> correctElement(element, header))
+                                    .toList(),
                     response.getEmailId(),
                     response.getThreadId());
         } catch (MailboxException exception) {
@@ -84,7 +91,8 @@ final class EightBitHeaders {
             Long offset = requested.getFirstOctet();
             if ((includesNames || requested.getSectionType() == SectionType.HEADER_NOT_FIELDS)
                     && (requested.getPath() == null || requested.getPath().length == 0)
-                    && element.getName().equals(requested.getResponseName() + (offset == null ? "" : "<" + offset + ">"))) {
+                    && element.getName()
+                            .equals(requested.getResponseName() + (offset == null ? "" : "<" + offset + ">"))) {
                 ByteString bytes = header.selectFields(
                         name -> requested.getFieldNames().stream().anyMatch(name::equalsIgnoreCase) == includesNames);
                 bytes = bytes.substring((int) Math.min(bytes.size(), offset == null ? 0 : offset));

@@ -72,13 +72,18 @@ record FetchCommand(CommandContext context, SelectedFolder selected, FetchReques
                 setsSeen && !setsSeenHere ? fetch : convertToPeek(fetch),
                 request.getTag());
         EightBitHeaders headers = new EightBitHeaders(selected, fetch.getBodyElements());
-        return selected.getAccount().contents().callWithListener(headers::addMessage, () -> context.runJamesProcessor(
-                resolvedRequest,
-                response -> response instanceof FetchResponse message
-                        ? addFlags(
-                                headers.correctResponse(message),
-                                changesByNumber.get(message.getMessageNumber().asInt()))
-                        : response));
+        return selected.getAccount()
+                .contents()
+                .callWithListener(
+                        headers::addMessage,
+                        () -> context.runJamesProcessor(
+                                resolvedRequest,
+                                response -> response instanceof FetchResponse message
+                                        ? addFlags(
+                                                headers.correctResponse(message),
+                                                changesByNumber.get(message.getMessageNumber()
+                                                        .asInt()))
+                                        : response));
     }
 
     /** Returns the UIDs to fetch. James would read a range that is outside the folder's UIDs as an open range. */

@@ -97,14 +97,17 @@ public final class RawHeader {
                     .findFirst()
                     .map(DAY::matcher)
                     .filter(Matcher::find)
-                    .map(day -> LocalDate.parse(String.join(" ", day.group(1), day.group(2), day.group(3)), DAY_FORMAT));
+                    .map(day ->
+                            LocalDate.parse(String.join(" ", day.group(1), day.group(2), day.group(3)), DAY_FORMAT));
         } catch (DateTimeParseException _) {
             return Optional.empty();
         }
     }
 
     private Stream<String> streamValues(String name) {
-        return fields.stream().filter(field -> getName(field).equalsIgnoreCase(name)).map(RawHeader::getValue);
+        return fields.stream()
+                .filter(field -> getName(field).equalsIgnoreCase(name))
+                .map(RawHeader::getValue);
     }
 
     /** Keeps the punctuation of addresses, which James parses afterwards. */
@@ -129,6 +132,9 @@ public final class RawHeader {
     }
 
     private static String getValue(String field) {
-        return field.substring(field.indexOf(':') + 1).replace("\r", "").replace("\n", "").trim();
+        return field.substring(field.indexOf(':') + 1)
+                .replace("\r", "")
+                .replace("\n", "")
+                .trim();
     }
 }

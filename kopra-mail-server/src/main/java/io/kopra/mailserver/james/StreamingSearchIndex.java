@@ -1,13 +1,13 @@
 package io.kopra.mailserver.james;
 
-import java.time.ZoneOffset;
-import java.time.LocalDate;
 import com.github.fge.lambdas.Throwing;
 import com.google.protobuf.ByteString;
 import io.kopra.mailstore.proto.UidBlock;
 import jakarta.mail.Flags;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -101,7 +101,8 @@ final class StreamingSearchIndex extends SimpleMessageSearchIndex {
             case SearchQuery.AddressOperator text when header.containsText(name, text.getAddress()) -> true;
             case SearchQuery.DateOperator date ->
                 header.findDay(name)
-                        .map(day -> day.compareTo(LocalDate.ofInstant(date.getDate().toInstant(), ZoneOffset.UTC)))
+                        .map(day ->
+                                day.compareTo(LocalDate.ofInstant(date.getDate().toInstant(), ZoneOffset.UTC)))
                         .map(order -> switch (date.getType()) {
                             case BEFORE -> order < 0;
                             case ON -> order == 0;

@@ -1,5 +1,7 @@
 # The bounds of a node's memory
 
+The bounds that are multiples of B have since become the maximums of accounts in [one pool](memory-pool.md).
+
 Every queue, cache, batch and map of a node that grows with requests, groups, entries, rows or peers. The list comes from a search for fields with a collection type in the core, the server, the storage and
 the backup tasks. The bounds are from reading the code, and the sizes of objects are estimates. Collections with one small element for each member, shard, site or procedure are left out.
 

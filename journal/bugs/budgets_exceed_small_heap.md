@@ -1,6 +1,6 @@
 # budgets_exceed_small_heap
 
-Narrowed, and still open: no run with the smallest heap has ended a node since the changes below, but nothing bounds the sum.
+Fixed by [the memory pool](../memory-pool.md). This page has the earlier changes, which narrowed it.
 
 **Found by** the model that listed [the bounds of a node's memory](../memory-bounds.md).
 
@@ -32,7 +32,7 @@ for the event loop (one for each peer), 61 of unsent frames, 20 of calls, 16 of 
 **Wrong guesses.** The first two changes remove the terms that grow with the peers, and were expected to suffice. The peak did not fall: a node's own tails, the others' and the retained entries still added up.
 Write-backs seemed to copy entries, but already share them.
 
-**Not built.**
+**Not built at that time.**
 - Dividing a leader's budget by its peers slows a single busy site, and does not protect a follower with a smaller heap or more peers.
 - Refusing work by the heap's measured use needs a recent full collection, and the simulator could not repeat it.
 - One budget for all stages is the remaining fix. It must count an entry once, although its tail, its batch and several links refer to it. Unsent frames, 60 MiB in the last dump, have only a limit for each link.
@@ -44,4 +44,4 @@ Write-backs seemed to copy entries, but already share them.
 
 **Tests.** `PeerConnectionTest.decodesTheLargeFramesOfAllPeersWithinOneBudget`; `TransferMemoryScenarioTest.tailsOfOtherLeadersDoNotGrowWithTheirNumber` and `leaderProposesFewerLargeWritesWhileItHoldsTailsOfOtherLeaders`.
 Each fails without its change. The second counted every vote as a tail, also one for an empty log, and now counts those for entries. `everySiteCommitsMoreLargeWritesAtOnceThanAFollowerAccepts` guards against a deadlock.
-`PeerMemoryTest.unsentFramesDoNotGrowWithTheNumberOfPeers` is expected to fail. It shows that term, and not the whole sum.
+`PeerMemoryTest.unsentFramesDoNotGrowWithTheNumberOfPeers` showed the term of the unsent frames, and passes with the pool.

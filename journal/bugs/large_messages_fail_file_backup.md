@@ -1,6 +1,6 @@
 # large_messages_fail_file_backup
 
-**Open.** Found while fixing [large_dead_letters_exhaust_backup_heap](large_dead_letters_exhaust_backup_heap.md).
+**Fixed.** Found while fixing [large_dead_letters_exhaust_backup_heap](large_dead_letters_exhaust_backup_heap.md).
 
 **Symptom.** `backup create FILE` of 30 groups, each with a dead letter of 12 MB and 950,000 fields, failed with `OVERLOADED` ("The response was
 dropped") or `UNAVAILABLE` in 3 of 3 runs in which the four cores also ran another cluster and a build: one before that fix, and two after it. The
@@ -9,8 +9,6 @@ command had a heap of 540 MiB. Three runs without a second cluster passed, one o
 **Probable cause, from reading.** An `export_group` query decodes each message and encodes it again, without a reservation for the decoded size. Concurrent
 exports then exceed the request timeout, or the connection's 32 MiB of unsent responses.
 
-**Next step.** Build the chunk from the stored bytes, as `OutboxReader` does for deliveries. No fix has been attempted.
-
-**Workaround.** Use `--repository`, with which a node reads its own store.
+**Fix.** The query builds its chunk from the stored bytes (`EncodedExport`), as `OutboxReader` does for deliveries.
 
 **Test.** `BackupCutsTest.exportQueryKeepsADeadLetterEncoded` shows the decoding, not the failed command.

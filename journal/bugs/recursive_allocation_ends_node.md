@@ -1,6 +1,6 @@
 # recursive_allocation_ends_node
 
-Open. A fix was built and undone. Release 0.4.0 has the bug too.
+Fixed at the second attempt. Release 0.4.0 has the bug too.
 
 **Found by** an independent model testing [the check of arrays](two_dimensional_array_ends_node.md).
 
@@ -15,4 +15,13 @@ Open. A fix was built and undone. Release 0.4.0 has the bug too.
 
 The first breaks procedures that follow the manual, which is worse than one node's exit for a faulty one. A check at each method entry would have the same effect.
 
-**Tests.** `SupervisedProcedureTest.stopsARecursionThatAllocatesTooManySmallArrays` and `stopsARecursionThatAllocatesTooManyObjects`, expected to fail.
+**Fix.** Each method that calls another now starts with a check, which measures the allocations at each of a call's first 64 entries and then at every 16th to 30th. It differs from the attempt in three ways:
+
+- It never stops a call for a timeout.
+- It throws only in a method that is on the stack twice. A helper that releases a lock is not, so `finally` blocks finish. A recursion in one is treated like a loop in one.
+- It looks at the stack once for each 512 KiB that the call allocates beyond its limit, so a static initializer pays for few stack traces.
+
+The interval varies, because a fixed one can fall on the same helper of a regular recursion every time. The cost, a thread-local read for each method of a procedure jar, was not measured.
+A callback that the JDK calls in a loop, as in `Stream.generate`, is not recursive and is still not stopped.
+
+**Tests.** `SupervisedProcedureTest.stopsARecursionThatAllocatesTooManySmallArrays` and `stopsARecursionThatAllocatesTooManyObjects`, which failed before the fix.

@@ -6,6 +6,7 @@ import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.UpgradeFinalization;
 import io.kopra.core.model.SupportedVersions;
 import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.Violation;
 import java.util.List;
 
 /** An operator who upgrades nodes, rolls them back and finalizes in any order, also when the manual forbids it. */
@@ -36,6 +37,10 @@ final class UpgradeFaults {
 
     private void scheduleStep() {
         fault.scheduleAfter(fault.drawDurationNanos(0.1, 3), () -> {
+            Violation.requireTrue(
+                    mayBeFinalized || fault.cluster.getMachines().stream().noneMatch(Machine::isBuildRefused),
+                    "cluster version",
+                    "A node refuses the old build, although no finalization was requested");
             if (fault.random.drawChance(finalizationProbability)) {
                 requestFinalization();
             } else if (fault.random.drawChance(0.25)) {

@@ -43,4 +43,6 @@ Not tried: a variant that leaves open frames unflushed when the version rises.
 
 ## On real processes
 
-RESULT
+`rolling-upgrade.sh` on two shared cores, with five nodes and `mail` at 200 a second: no request failed, and the result was verified. The load ended just before the last restart, and the script stopped before its history check.
+
+By hand, with two members in one node: a timer was refused at version 1 and committed with the same id after the finalization. The old build then exited with status 1 and changed no file, and a cluster of the old build refused the backup.

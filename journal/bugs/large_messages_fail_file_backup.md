@@ -11,4 +11,6 @@ exports then exceed the request timeout, or the connection's 32 MiB of unsent re
 
 **Fix.** The query builds its chunk from the stored bytes (`EncodedExport`), as `OutboxReader` does for deliveries.
 
+**Result.** The failure itself did not recur on two shared cores, with or without the fix, so its cause is still only probable. A backup of 30 dead letters of 10.7 MB and 90,000 steps each took 24 and 23 s before, and 16 and 13 s after.
+
 **Test.** `BackupCutsTest.exportQueryKeepsADeadLetterEncoded` shows the decoding, not the failed command.

@@ -2,14 +2,20 @@ package io.kopra.cli.framework;
 
 import io.kopra.api.proto.RequestError;
 
-/** The {@code error} object of the JSON output. {@code refusalCode} is that of a procedure, or is empty. */
-public record CommandError(String code, String message, String refusalCode) {
+/**
+ * The {@code error} object of the JSON output.
+ *
+ * @param refusalCode that of a procedure, or empty
+ * @param isRetryable the transaction id does not remember this refusal
+ */
+public record CommandError(String code, String message, String refusalCode, boolean isRetryable) {
     public CommandError(String code, String message) {
-        this(code, message, "");
+        this(code, message, "", false);
     }
 
     public static CommandError fromRequestError(RequestError error) {
-        return new CommandError(error.getCode().name(), error.getMessage(), error.getRefusalCode());
+        return new CommandError(
+                error.getCode().name(), error.getMessage(), error.getRefusalCode(), error.getIsRetryable());
     }
 
     @Override

@@ -43,7 +43,9 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [Catch-up, snapshots and half-accepted positions](catch-up.md)
 - [The return of a site: standby, log stream and shard log](log-stream.md)
 - [The bounds of a node's memory](memory-bounds.md)
+- [One memory pool](memory-pool.md)
 - [Keeping heavy requests from delaying other groups](workload-isolation.md)
+- [What sustained the overload after an outage](outage-cost.md)
 - [One rule for successors](successors.md)
 - [One witness in an outage, and replica limits](one-witness.md)
 - [Commits that go straight to the serving site](direct-commits.md)
@@ -62,6 +64,8 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [One check for every transition of the shard map](map-transitions.md)
 - [Ending a fork without losing either side](fork-handling.md)
 - [A model of learners and rebuilds](learner-model.md)
+- [Moves and rebuilds that cost no vote](moves.md)
+- [Rolling upgrades](rolling-upgrade.md)
 - [Forks that the outage record hides, and rows that the scrubber rejects](unequal-forks.md)
 - [The assignment of shards to nodes](assignment.md)
 - [Distributing maps and probes](map-distribution.md)
@@ -106,6 +110,7 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [What counts toward a procedure's timeout](procedure-timeout.md)
 - [The lifetime of connections and calls](connection-lifetime.md)
 - [Name resolution](name-resolution.md)
+- [Deploying procedures, and revoking keys](procedure-deployment.md)
 
 ## Backups
 

@@ -1,5 +1,6 @@
 package io.kopra.backup;
 
+import io.kopra.api.proto.ProcedureVersion;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
@@ -117,7 +118,7 @@ public record BackupRestorer(
         });
         if (backup.getManifest().hasProcedures()) {
             // Deliveries resume with the next change, and the restored messages need these procedures.
-            control.activateProcedures(backup.getManifest().getProcedures());
+            activateProcedures(backup.getManifest().getProcedures());
         }
         control.submitChange(BackupChange.Kind.FINISH_RESTORE, restoreId);
         return new ClusterResult(
@@ -125,6 +126,17 @@ public record BackupRestorer(
                 isOtherCluster(),
                 messages.getUnappliedCount(),
                 deletedCount.get());
+    }
+
+    /** Jars that do not load become active too: messages then wait, whereas other procedures would make them dead letters. */
+    private void activateProcedures(ProcedureVersion version) {
+        try {
+            control.checkProcedures(version);
+        } catch (KopraException exception) {
+            progressPrinter.accept("Warning: the backup's procedures have not loaded. If `kopra status` still reports that, deploy %s again. %s"
+                    .formatted(version.getJarNamesList(), exception.getMessage()));
+        }
+        control.activateProcedures(version);
     }
 
     /** A shard whose generation changes during {@code restorePass} may have lost its commits. A repeat skips the complete groups. */

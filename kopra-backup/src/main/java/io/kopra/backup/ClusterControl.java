@@ -1,5 +1,6 @@
 package io.kopra.backup;
 
+import io.kopra.api.proto.LoadProceduresRequest;
 import io.grpc.MethodDescriptor;
 import io.kopra.api.KopraException;
 import io.kopra.api.ProcedureVersions;
@@ -81,6 +82,11 @@ public final class ClusterControl {
         submitChange(MembershipChange.newBuilder()
                 .setSetProcedures(ProcedureVersions.addVersion(fetchCurrentMap().getProcedures(), version))
                 .build());
+    }
+
+    /** Throws {@link KopraException} with the cause unless a member loads the stored jars of {@code version}. */
+    void checkProcedures(ProcedureVersion version) {
+        var _ = callAnyMember(AdminGrpc.getLoadProceduresMethod(), LoadProceduresRequest.newBuilder().addAllJarHashes(version.getJarHashesList()).build());
     }
 
     /** Commits the change through any member, and returns the resulting map. */

@@ -1,5 +1,7 @@
 package io.kopra.cli.campaign;
 
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.io.MoreFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
@@ -37,6 +39,7 @@ class ProcedureDeploymentTest {
     void deploysRefusesRollsBackAndRestores() throws Exception {
         Path repository = directory.resolve("repository");
         String backupId;
+        Path secondJar = compileJar(NAME, "", 2);
         try (OwnedCluster owner =
                         OwnedCluster.startCluster(directory.resolve("source"), TestClusters.createOptions(3));
                 KopraClient client = new KopraClient(owner.getCluster().loadClientConfig("a"))) {
@@ -55,7 +58,7 @@ class ProcedureDeploymentTest {
             assertThat(callProcedure(client)).isEqualTo(1);
 
             cluster.killNodes(List.of("a"));
-            cli.runJson("procedure", "deploy", compileJar(NAME, "", 2)).requireSuccess();
+            cli.runJson("procedure", "deploy", secondJar).requireSuccess();
             waitUntilActive(cli, 2, 1);
             assertThat(callProcedure(client)).isEqualTo(2);
             assertThat(isStored(client, refusedJar)).isFalse();
@@ -90,7 +93,19 @@ class ProcedureDeploymentTest {
             cli.runJson("backup", "restore", "--all", "--repository", repository, "--backup", backupId)
                     .requireSuccess();
             assertThat(callProcedure(client)).isEqualTo(2);
+            checkRepairOfDamagedJar(owner.getCluster(), cli, client, secondJar);
         }
+    }
+
+    private static void checkRepairOfDamagedJar(LocalCluster cluster, Cli cli, KopraClient client, Path jar) throws Exception {
+        client.runTransaction(getJarGroupId(jar), TIMEOUT, transaction -> transaction.putLong(Key.fromElements(0L), 0)).requireCommitted();
+        cluster.killNodes(List.of("a"));
+        MoreFiles.deleteRecursively(cluster.getDataDirectory("a1").resolve("procedures/deployed"), RecursiveDeleteOption.ALLOW_INSECURE);
+        cluster.restartNodes(List.of("a"));
+        cli.waitUntil(json -> json.toString().contains("deploy that jar again"), "status");
+
+        cli.runJson("procedure", "deploy", jar).requireSuccess();
+        assertThat(callProcedure(client)).isEqualTo(2);
     }
 
     private void checkRefusals(Cli cli) throws IOException {
@@ -108,11 +123,11 @@ class ProcedureDeploymentTest {
     }
 
     private static boolean isStored(KopraClient client, Path jar) throws IOException {
-        String groupId = JarStore.getGroupId(
-                Hashing.sha256().hashBytes(Files.readAllBytes(jar)).toString());
-        return client.getValue(groupId, Key.fromElements(0L), ReadMode.CURRENT, TIMEOUT)
-                        .value()
-                != null;
+        return client.getValue(getJarGroupId(jar), Key.fromElements(0L), ReadMode.CURRENT, TIMEOUT).value() != null;
+    }
+
+    private static String getJarGroupId(Path jar) throws IOException {
+        return JarStore.getGroupId(Hashing.sha256().hashBytes(Files.readAllBytes(jar)).toString());
     }
 
     /** A file in place of its directory keeps the group's home from fetching version 2. */

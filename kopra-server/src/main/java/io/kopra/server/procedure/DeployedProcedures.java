@@ -133,6 +133,14 @@ public final class DeployedProcedures implements ProcedureSource, Closeable {
                     ErrorCode.UNAVAILABLE,
                     MAX_LOADED_VERSIONS + " versions are still loaded; repeat the command later");
         }
+        Version earlierLoad = versionsByHashes.get(jarHashes);
+        CompletableFuture<List<String>> names = startPreparation(jarHashes, null);
+        // An earlier load may have read a damaged jar, which the caller has just stored again.
+        return earlierLoad == null ? names : names.exceptionallyCompose(_ -> startPreparation(jarHashes, earlierLoad));
+    }
+
+    private synchronized CompletableFuture<List<String>> startPreparation(List<String> jarHashes, @Nullable Version failedLoad) {
+        versionsByHashes.remove(jarHashes, failedLoad);
         Version version = startLoad(jarHashes, /* isVerified= */ false);
         version.setRetention(PREPARED_RETENTION);
         return version.procedures.thenApply(Procedures::listNames);

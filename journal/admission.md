@@ -119,7 +119,7 @@ Fair shares prevent failures, but not delay. A saturated loop has iterations of 
 | Requests with long timeouts | Not built. The same, for an application that has them |
 | **A closed loop, by its own client** | Chosen. The node only says that the certificate delays others. A client whose calls in flight are constant loses no call by sending less. If their number rises by 5%, it stops yielding |
 
-So a job with a fixed rate, a gRPC client, a job whose calls are all forwarded, and one too small to cause a refusal get equal shares, but do not yield.
+So a job with a fixed rate, a gRPC client and a job whose calls are all forwarded got equal shares, but did not yield. [The node's limit](certificate-limits.md) has replaced the yielding.
 
 ## Unary calls after a pause
 

@@ -32,6 +32,19 @@ It needs one surviving file. A lost deployment is not repeated: the loss takes r
 Listing the groups with a prefix reads every group header, so `kopra/jars/index` lists the hashes. A refusal deletes nothing, because another command may be about to activate the
 same jar. An activation can: it makes every concurrent one fail, and a later upload makes its deletion stale.
 
+## Activation time
+
+Five sites with the C1 compiler shared three cores with `mail` at 500 a second, on a machine at twice its core count in load. No request failed. The times are of the whole command, of which
+about 2 s are its own start. Each command returned with no live node pending, and the next call ran the new version.
+
+| Jar | All nodes up | Two sites down |
+|---|---|---|
+| 2 KB | 6.8; 5.4; 5.3 s | 3.9 s |
+| 10 MiB | 5.6; 7.3 s | |
+| 60 MiB | 10.1; 10.3 s | 7.2 s |
+
+A rollback took 1.9 s. A revoked client's watch failed 2.6 s after the start of `cert revoke`, and 0.9 s after its end.
+
 ## Faulty variants
 
 `DEPLOYMENT` is a fault of the simulator, and `procedure version` its check. Seeds 1 to 300 ran on the commit "Keep revocations across a lost branch of the map, ...", before its rebase.
@@ -47,4 +60,6 @@ same jar. An activation can: it makes every concurrent one fail, and a later upl
 - **A revoked client's watch never ended.** I expected the node to keep it open. The client was at fault: a denied hello made it suspect the node, and it
   sends no request to a suspected node, so no request ever got the denial. Only a client's first request had. A denial now ends the suspicion, and the next
   connection waits 200 ms, so that a busy revoked client causes five handshakes a second.
+- **A job over all groups rewrote the stored jars,** because jar groups are listed for backups. Jobs now skip system groups, and a restore warns if its jars do not load.
+- **Deploying a damaged jar again failed with the advice to deploy it again.** The command had joined the node's earlier, failed load. It now starts one more.
 - A failed static initializer was reported as `ExceptionInInitializerError` alone. The message now has the root cause.

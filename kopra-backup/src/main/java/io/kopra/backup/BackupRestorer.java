@@ -1,6 +1,5 @@
 package io.kopra.backup;
 
-import io.kopra.api.proto.ProcedureVersion;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hashing;
@@ -15,6 +14,7 @@ import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.GroupRestore;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ListedGroup;
+import io.kopra.api.proto.ProcedureVersion;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.RestoreGroups;
 import io.kopra.api.proto.Shard;
@@ -133,8 +133,9 @@ public record BackupRestorer(
         try {
             control.checkProcedures(version);
         } catch (KopraException exception) {
-            progressPrinter.accept("Warning: the backup's procedures have not loaded. If `kopra status` still reports that, deploy %s again. %s"
-                    .formatted(version.getJarNamesList(), exception.getMessage()));
+            progressPrinter.accept(
+                    "Warning: the backup's procedures have not loaded. If `kopra status` still reports that, deploy %s again. %s"
+                            .formatted(version.getJarNamesList(), exception.getMessage()));
         }
         control.activateProcedures(version);
     }

@@ -1,12 +1,12 @@
 package io.kopra.backup;
 
-import io.kopra.api.proto.LoadProceduresRequest;
 import io.grpc.MethodDescriptor;
 import io.kopra.api.KopraException;
 import io.kopra.api.ProcedureVersions;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.LoadProceduresRequest;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ProcedureVersion;
@@ -86,7 +86,11 @@ public final class ClusterControl {
 
     /** Throws {@link KopraException} with the cause unless a member loads the stored jars of {@code version}. */
     void checkProcedures(ProcedureVersion version) {
-        var _ = callAnyMember(AdminGrpc.getLoadProceduresMethod(), LoadProceduresRequest.newBuilder().addAllJarHashes(version.getJarHashesList()).build());
+        var _ = callAnyMember(
+                AdminGrpc.getLoadProceduresMethod(),
+                LoadProceduresRequest.newBuilder()
+                        .addAllJarHashes(version.getJarHashesList())
+                        .build());
     }
 
     /** Commits the change through any member, and returns the resulting map. */

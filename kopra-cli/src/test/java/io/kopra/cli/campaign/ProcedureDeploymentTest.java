@@ -1,10 +1,10 @@
 package io.kopra.cli.campaign;
 
-import com.google.common.io.RecursiveDeleteOption;
-import com.google.common.io.MoreFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.gson.JsonObject;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Counters;
@@ -97,10 +97,13 @@ class ProcedureDeploymentTest {
         }
     }
 
-    private static void checkRepairOfDamagedJar(LocalCluster cluster, Cli cli, KopraClient client, Path jar) throws Exception {
-        client.runTransaction(getJarGroupId(jar), TIMEOUT, transaction -> transaction.putLong(Key.fromElements(0L), 0)).requireCommitted();
+    private static void checkRepairOfDamagedJar(LocalCluster cluster, Cli cli, KopraClient client, Path jar)
+            throws Exception {
+        client.runTransaction(getJarGroupId(jar), TIMEOUT, transaction -> transaction.putLong(Key.fromElements(0L), 0))
+                .requireCommitted();
         cluster.killNodes(List.of("a"));
-        MoreFiles.deleteRecursively(cluster.getDataDirectory("a1").resolve("procedures/deployed"), RecursiveDeleteOption.ALLOW_INSECURE);
+        MoreFiles.deleteRecursively(
+                cluster.getDataDirectory("a1").resolve("procedures/deployed"), RecursiveDeleteOption.ALLOW_INSECURE);
         cluster.restartNodes(List.of("a"));
         cli.waitUntil(json -> json.toString().contains("deploy that jar again"), "status");
 
@@ -123,11 +126,14 @@ class ProcedureDeploymentTest {
     }
 
     private static boolean isStored(KopraClient client, Path jar) throws IOException {
-        return client.getValue(getJarGroupId(jar), Key.fromElements(0L), ReadMode.CURRENT, TIMEOUT).value() != null;
+        return client.getValue(getJarGroupId(jar), Key.fromElements(0L), ReadMode.CURRENT, TIMEOUT)
+                        .value()
+                != null;
     }
 
     private static String getJarGroupId(Path jar) throws IOException {
-        return JarStore.getGroupId(Hashing.sha256().hashBytes(Files.readAllBytes(jar)).toString());
+        return JarStore.getGroupId(
+                Hashing.sha256().hashBytes(Files.readAllBytes(jar)).toString());
     }
 
     /** A file in place of its directory keeps the group's home from fetching version 2. */

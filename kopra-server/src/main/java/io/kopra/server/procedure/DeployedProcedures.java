@@ -139,7 +139,8 @@ public final class DeployedProcedures implements ProcedureSource, Closeable {
         return earlierLoad == null ? names : names.exceptionallyCompose(_ -> startPreparation(jarHashes, earlierLoad));
     }
 
-    private synchronized CompletableFuture<List<String>> startPreparation(List<String> jarHashes, @Nullable Version failedLoad) {
+    private synchronized CompletableFuture<List<String>> startPreparation(
+            List<String> jarHashes, @Nullable Version failedLoad) {
         versionsByHashes.remove(jarHashes, failedLoad);
         Version version = startLoad(jarHashes, /* isVerified= */ false);
         version.setRetention(PREPARED_RETENTION);

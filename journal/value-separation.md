@@ -70,6 +70,8 @@ A moved leaf keeps its first address as its origin, which incremental backups co
 
 ## What remains
 
+[aged-store-tuning.md](aged-store-tuning.md) continues this entry, and corrects its CPU times.
+
 - The sweep is 2.8 of the 4.7 KB, because the model's store doubles. Its 0.39 reads are one for each new value; a page cache should absorb most.
 - Folds are 1.3 KB. A range delete of transaction ids forces one every 32 commits, which range tombstones in deltas would avoid.
 - Not measured: one scale factor for everything, at which the old store wrote twice as much; aged `mail-bodies`; the filters alone; threads against io_uring; the memory of 1.5 million roots with filters.

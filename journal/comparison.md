@@ -109,5 +109,22 @@ counter tables have free space for updates within a page. The driver adds up the
 | Read, then commit, at 100 a second | 38 ms at B to 199 ms at E |
 | One mailbox, 500 offered a second, `lock_timeout = 1s` | 3.8 commits a second, with latencies of up to 140 s |
 
-In the last case the waiters for one row probably filled every connection, so `lock_timeout` is now 50 ms. That value has not been run yet.
-Neither has a sweep of `COMMIT_DELAY_MICROS`, or a run beside Kopra on an idle machine.
+In the last case the waiters for one row probably filled every connection, so `lock_timeout` is now 50 ms. That case has not been run again,
+and `COMMIT_DELAY_MICROS` has had no sweep.
+
+## One command
+
+`compare.sh` runs the stores in turn, with the same cores, driver and rule for the client count. It has had only this small run, in which all five servers, the proxy and the driver shared three cores of a busy machine.
+Each store had 1,000 clients, 30 s of warm-up and 15 s of measurement. Every run verified its counts.
+
+| Store | Commits per core-second | Commits a second |
+|---|---|---|
+| Kopra | 2,452; 1,028 | 5,063; 2,708 |
+| PostgreSQL 18 | 1,342; 1,365 | 2,888; 3,259 |
+| etcd 3.5 | 1,058; 1,211 | 2,074; 2,522 |
+
+**These runs show neither target, and are no published comparison.** In the first round the host withheld 1 to 3 of the machine's 32 cores from the other stores, and none from Kopra. In the second, builds shared the cores.
+Kopra's five JVMs were probably still compiling in both, since its warm-ups gave only 1,619 and 624; that was not profiled. It also needs several times this rate to fill its batches.
+
+PostgreSQL's primary used nearly 90% of its CPU, about 650 µs for each commit. So it will be limited by one server's cores, and the figure per core is the one to compare.
+A run on the default 20 idle cores remains to be done.

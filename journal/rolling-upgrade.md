@@ -15,7 +15,7 @@ The alternatives were compared by reasoning. Only the chosen design was built; t
 | What does a refused node do? | It exits with one line | Waiting in `STARTING`: it looks like a network fault, and a service manager reports nothing |
 | Where is the label? | An empty file in `data/`, with the version in its name | `FORMAT`: a full disk could not rewrite it, and it survives the deletion of the data, so a reused node would raise another cluster's version. The WAL: reading it means opening the storage, which writes |
 | How do two builds of one commit differ? | In a resource | A system property, with which an operator could claim a version that the build lacks |
-| A newer client's fields? | A node refuses a commit whose action has an unknown field. A resend gets `UNAVAILABLE`, since another node may have executed the first copy | Dropping them, as before: a future delayed write would take effect at once. Release 0.5.0 still does that to a timer |
+| A newer client's fields? | A node refuses a commit whose action has an unknown field. A resend gets `UNAVAILABLE`, since another node may have executed the first copy | Dropping them, as before: a future delayed write would take effect at once. Release 0.5.0 does that to a timer, and reported one as committed in a trial, so the Java client sends none to a node whose hello has no version |
 
 The label is synced on the event loop, once for each upgrade. Reads and the commit's own flags still ignore unknown fields.
 
@@ -43,6 +43,7 @@ Not tried: a variant that leaves open frames unflushed when the version rises.
 
 ## On real processes
 
-`rolling-upgrade.sh` on two shared cores, with five nodes and `mail` at 200 a second: no request failed, and the result was verified. The load ended just before the last restart, and the script stopped before its history check.
+`rolling-upgrade.sh` on two shared cores, with five nodes, twelve restarts and `mail` at 100 a second for 540 s: none of 54,156 requests failed, the result was verified, and a history of 72,604 operations had no violation.
+Only 70% were within their latency budget; no run without restarts was made on those cores. The script itself then failed on a broken pipe, which is fixed, and its last two checks were run by hand. An earlier run at 200 a second had no failed request either.
 
-By hand, with two members in one node: a timer was refused at version 1 and committed with the same id after the finalization. The old build then exited with status 1 and changed no file, and a cluster of the old build refused the backup.
+A one-node cluster of the real 0.5.0 opened at version 1, and had timers after the finalization. By hand, with two members in one node: a timer was refused at version 1 and committed with the same id after the finalization. The old build then exited with status 1 and changed no file, and a cluster of the old build refused the backup.

@@ -61,7 +61,7 @@ install_build "$new" e
 ((SECONDS < duration)) || fail "the steps took $SECONDS s, and outlasted the load; raise DURATION"
 
 wait "$mail_pid" "$record_pid"
-grep -oE '"(transactions_per_second|within_budget_fraction|failed_count|p99_ms|is_verified)":[^,]*' "$directory/mail.json" | head -n 5
+grep -oE '"(transactions_per_second|within_budget_fraction|failed_count|p99_ms|is_verified)":[^,]*' "$directory/mail.json" | sed -n 1,5p
 [[ $(<"$directory/mail.json") == *'"is_verified":true'* ]] || fail "mail is not verified"
 ! grep -q '"failed_count":[1-9]' "$directory/mail.json" || fail "requests of mail have failed"
 "$new" verify history "$directory/history"

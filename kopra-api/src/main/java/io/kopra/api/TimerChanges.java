@@ -2,6 +2,8 @@ package io.kopra.api;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.QueueMessage;
@@ -9,6 +11,7 @@ import io.kopra.api.proto.Timer;
 import io.kopra.api.proto.TimerChange;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Constructors and accessors of {@link TimerChange}, and the decoding of timers in query results. */
@@ -71,6 +74,20 @@ public final class TimerChanges {
         return timer == null
                 ? QueryResult.getDefaultInstance()
                 : QueryResult.newBuilder().setValue(timer.toByteString()).build();
+    }
+
+    /** Returns whether {@code commit} or one of its messages has a timer change. A procedure's changes do not count. */
+    public static boolean hasChanges(CommitRequest commit) {
+        return commit.getWrites().getTimerChangesCount() > 0
+                || hasChanges(commit.getConditionalWrite())
+                || commit.getWrites().getMessagesList().stream()
+                        .anyMatch(message -> hasChanges(message.getConditionalWrite()));
+    }
+
+    private static boolean hasChanges(ConditionalWrite write) {
+        return Stream.concat(write.getStepsList().stream(), write.getElseStepsList().stream())
+                .anyMatch(step ->
+                        step.hasTimerChange() || hasChanges(step.getEnqueue().getConditionalWrite()));
     }
 
     static KopraException createDueTimeException(String dueTime) {

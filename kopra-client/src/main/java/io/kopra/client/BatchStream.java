@@ -1,6 +1,7 @@
 package io.kopra.client;
 
 import io.kopra.api.Limits;
+import io.kopra.api.TimerChanges;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.GetShardMapRequest;
 import io.kopra.api.proto.Request;
@@ -77,6 +78,10 @@ final class BatchStream extends FramedStream {
     private boolean isFlushScheduled;
     private boolean isConnected;
     private boolean isDenied;
+
+    /** The node has release 0.5.0 or an earlier one, which would commit a request without its timer changes. */
+    private boolean ignoresTimers;
+
     private boolean isHoldingRequests;
     private boolean hasReceivedBytes;
 
@@ -201,6 +206,7 @@ final class BatchStream extends FramedStream {
     protected void handleFrame(FrameType type, ByteBuffer payload) throws IOException {
         switch (type) {
             case HELLO -> {
+                ignoresTimers = StreamHello.parseFrom(payload).getHighestClusterVersion() == 0;
                 isConnected = true;
                 listener.handleConnected(this);
                 flushOperations();
@@ -258,8 +264,27 @@ final class BatchStream extends FramedStream {
         flushOperations();
     }
 
+    private void refuseTimerChanges() {
+        List<Operation> refusedOperations = new ArrayList<>();
+        unsentOperations.removeIf(operation ->
+                TimerChanges.hasChanges(operation.getRequest().getCommit()) && refusedOperations.add(operation));
+        Response refusal = RetryState.createErrorResponse(
+                ErrorCode.INVALID_REQUEST,
+                describeFailure("Its release has no timers. Upgrade all nodes, and run `kopra upgrade finalize`"));
+        refusedOperations.forEach(
+                operation -> listener.handleCopyEnd(operation, operation.retryState.handleResponse(refusal)));
+    }
+
     private void flushOperations() {
         while (!unsentOperations.isEmpty() && !isHoldingRequests && getChannel().isWritable()) {
+            if (ignoresTimers
+                    && unsentOperations.stream()
+                            .anyMatch(operation -> TimerChanges.hasChanges(
+                                    operation.getRequest().getCommit()))) {
+                // A callback may add another such operation.
+                refuseTimerChanges();
+                continue;
+            }
             long nowNanos = System.nanoTime();
             RequestBatch.Builder batch = RequestBatch.newBuilder().setClusterId(listener.getClusterId());
             int byteCount = 0;

@@ -7,8 +7,10 @@ import com.google.protobuf.ByteString;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
+import io.kopra.api.Key;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
+import io.kopra.api.TimerChanges;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
@@ -57,6 +59,22 @@ class RoutingTest extends FakeClusterFixture {
 
         publishShardMap(2, voters, 0);
         waitUntilRoutedTo(replacement);
+    }
+
+    @Test
+    void sendsNoTimerChangeToANodeThatWouldIgnoreIt() {
+        Writes.Builder writes = Writes.newBuilder();
+        writes.addMessagesBuilder()
+                .addReceiverGroupIds("receiver")
+                .getConditionalWriteBuilder()
+                .addStepsBuilder()
+                .setTimerChange(TimerChanges.createCancel(Key.fromText("timer")));
+
+        assertThat(client.commitWrites("group", writes.build(), Duration.ofSeconds(10)))
+                .isInstanceOfSatisfying(
+                        Refused.class,
+                        refusal -> assertThat(refusal.error().getMessage()).contains("has no timers"));
+        assertThat(nodes).allSatisfy(node -> assertThat(node.requests).noneMatch(Request::hasCommit));
     }
 
     @Test

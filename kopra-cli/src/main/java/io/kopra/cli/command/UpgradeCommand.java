@@ -69,6 +69,10 @@ public final class UpgradeCommand {
                 MembershipAdmin admin = new MembershipAdmin(client, connection.getTimeout());
                 View view = admin.fetchView().requireOneBranch();
                 UpgradeStatus status = UpgradeStatus.summarizeView(view);
+                if (status.targetVersion() == status.clusterVersion()
+                        && !status.outdatedNodes().isEmpty()) {
+                    throw new KopraException(ErrorCode.INVALID_REQUEST, status.describeNextStep());
+                }
                 if (status.targetVersion() > status.clusterVersion()) {
                     admin.submitChange(
                             view, MembershipChange.newBuilder().setFinalizeUpgrade(status.createFinalization(view)));

@@ -11,6 +11,7 @@ import io.kopra.api.proto.StreamHello;
 import io.kopra.client.transport.ClientProtocol;
 import io.kopra.client.transport.FrameType;
 import io.kopra.client.transport.FramedStream;
+import io.kopra.core.model.SupportedVersions;
 import io.kopra.server.reactor.InputQueue;
 import io.kopra.server.reactor.IoThreads;
 import io.kopra.server.security.Identity.Role;
@@ -77,7 +78,10 @@ final class ClientStream extends FramedStream {
         getChannel().config().setWriteSpinCount(Integer.MAX_VALUE);
         sendFrame(
                 FrameType.HELLO,
-                StreamHello.newBuilder().setVersion(ClientProtocol.VERSION).build());
+                StreamHello.newBuilder()
+                        .setVersion(ClientProtocol.VERSION)
+                        .setHighestClusterVersion(SupportedVersions.BUILD.highest())
+                        .build());
     }
 
     /** Returns the bytes that were read from the socket and not yet decrypted. */

@@ -377,8 +377,14 @@ public final class WritePipeline {
                 ? policy.chooseFirstPlacement(
                         replica,
                         voters,
-                        inputs.getFirst().call().getRequest().getCommit().getRedirectingSite())
+                        findClientSiteName(inputs.getFirst().call()))
                 : policy.choosePlacement(replica, voters);
+    }
+
+    /** A node on standby forwards its clients' commits, also those that create groups. */
+    private String findClientSiteName(PendingCall call) {
+        String siteName = call.getRequest().getCommit().getRedirectingSite();
+        return siteName.isEmpty() ? topology.getSiteName(call.getOrigin().site()) : siteName;
     }
 
     private Placement takePlacementInput(

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation;
 
+import java.util.stream.IntStream;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -235,6 +236,24 @@ class ReturnScenarioTest {
                 .isNotEmpty()
                 .allMatch(ScriptedCluster.PendingResponse::isAnswered);
         assertThat(responses.getLast().isAnswered()).isFalse();
+    }
+
+    @Test
+    void siteOnStandbyIsTheHomeOfTheGroupsThatItsClientsCreate() {
+        returnWithoutLastShard(C);
+        long forwardedCount = script.getCounter(C, "forwarded_requests");
+
+        String groupId = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> "new" + index)
+                .filter(id -> Shards.computeShard(id, SHARD_COUNT) == LAST_SHARD)
+                .findFirst()
+                .orElseThrow();
+
+        script.awaitSuccesses(List.of(script.execute(C, script.createWrite(groupId))));
+        script.runFor(3 * ROUND_TRIP_NANOS);
+
+        assertThat(script.describeReplica(groupId, A).getHomeSite()).isEqualTo("c");
+        assertThat(script.getCounter(C, "forwarded_requests")).isGreaterThan(forwardedCount);
     }
 
     @Test

@@ -1,0 +1,111 @@
+# The interval of the loop, and the timing of votes
+
+## Problem
+
+On five two-core nodes, `mail` at 120,000 a second spent 33 µs of each transaction in the loop, the workers and the WAL's thread, with iterations 2 ms apart.
+Every iteration pays for up to nine sockets and a sync. A longer interval saves that, but a forwarded write passes five loops, and waited one more interval for the follower's sync.
+
+## Method
+
+Temporary switches rotated the variants every 4 s in one running cluster, on an otherwise idle 32-vCPU machine with one million groups. Each variant had about three turns.
+"Foreground" is the loop, the workers, the socket thread and the WAL's thread, in µs for each transaction. The commit "Record the switches of the iteration experiment" has them as a patch, and the next one removes it.
+
+| Letter | Variant | Kept |
+|---|---|---|
+| S | The leader, and voters that are nearer to it than its majority, delay their syncs by part of their slack | Yes. An earlier form had been lost in a rewrite |
+| R | Frames and the WAL are flushed before the rows of reads are fetched | Yes |
+| W | The sync that a remote leader waits for wakes the loop, which sends the vote at once | Yes |
+| E | The sync starts right after the peers' frames, so that it may end before the flush | No: no better than W, and a second sync in each iteration if sites are near |
+| N | Clients send no [direct commits](direct-commits.md) | No. I expected their 20 sparse connections to cost 3%, and saw no gain |
+
+| Two-core nodes, 120,000 a second | Foreground | Of that, WAL | Late writes, %: lower quartile; median second |
+|---|---|---|---|
+| 2 ms | 33.4 | 3.5 | 2.9; 3.0 |
+| 2 ms, S W | 32.6 | 3.1 | 2.5; 3.5 |
+| 2.5 ms, S R W | 27.7 | 2.7 | 2.8; 4.5 |
+| 3 ms, S | 27.2 | 2.4 | 3.5; 4.8 |
+| 3 ms, S W | 28.9 | 2.6 | 4.2; 5.7 |
+| **3 ms, S R W** | 27.5 | 2.3 | 2.5; 2.8 |
+| 3 ms, S E R | 28.0 | 2.9 | 3.5; 5.1 |
+| 3 ms, S R W N | 29.0 | 2.6 | 4.5; 4.9 |
+
+So the interval saves about 5 µs of 50, and S about 0.4. The last column has a floor of 2.5 ([below](#a-floor-of-late-requests)) and is noisy, so it only suggests that R and W pay for the longer interval.
+A loop thread that was replaced during a turn is missing from that turn, which makes some rows low by up to 2 µs. A second run, on a later build, gave 33.6 at 2.2 ms and 31.8 at 3 ms.
+
+`mail-write` at 40,000 a second had 78.7 µs and 0.03% late at 2 ms with S R W, 72.2 and 0.8% at 3 ms, and 68.7 and 0.7% at 3 ms with S alone.
+
+## An interval that follows the load
+
+A fixed 3 ms would pace a node from 333 iterations a second on, and triple the latency of closed-loop clients. The former default, 6 ms divided by the processors, gave each of ten members on one machine 1 ms.
+The interval is now three times the mean iteration, between 1 and 3 ms.
+
+At 4,000 transactions a second for each node, on a busy machine, the foreground was 132 µs at 1 ms, 107 at 2 ms and 101 at about 2.8 ms. Late writes in the median second were 1.3, 1.3 and 6.6%.
+That is why the factor is three, which gives about 2 ms there, and not the four that I began with.
+
+## When the loop runs jobs itself
+
+I expected a lower threshold than 75% of the interval to shorten the tail, because 92% had tripled the late writes at 150,000 a second. It only cost CPU time.
+
+| Threshold, two-core nodes at 120,000 a second | Foreground | Late writes in the median second |
+|---|---|---|
+| 25% | 31.8 | 6.3% |
+| 50% | 31.8 | 5.6% |
+| **75%** | 29.4 | 5.7% |
+
+Above the threshold, the loop still runs up to eight procedures, and waits an eighth of an interval for workers. Forwarded writes are decoded late in an iteration, and would otherwise miss its flush. That was not timed alone.
+
+## Smaller changes
+
+Three equal sites ran different builds or options at the same time, with every group on all three. Unchanged threads agreed within 2%. One run for each group of rows, in µs without the compiler.
+
+| Change | Changed against unchanged | Kept |
+|---|---|---|
+| No second count of an entry's mutations, no stream for each read, the shared shard record, no look-up of a zero term | 51.2, 51.9 | Yes |
+| Payloads under 4 KiB are copied into frames and the WAL, and not referenced | 50.9, 51.2; the WAL's thread 3.46, 3.72 | Yes, at 2 KiB |
+| The JVM's default inlining | 48.6, 48.8, and 70% more compiling | No |
+| The parallel collector | 47.6, 48.8 | No: its full collections |
+| Huge pages for class metadata | 48.6, 48.9 | No |
+| Netty without leak detection and access checks, and non-temporal allocation prefetching | 48.9, 48.9 | No |
+
+## Whole runs
+
+One run each, of 30 to 100 s after a warm-up of 15 to 30 s, most with rotating variants. All verified.
+
+| Run | Per core-second | Writes in budget | Loop and workers; socket thread; WAL; apply; checkpoint; RocksDB, µs |
+|---|---|---|---|
+| Two-core nodes, 120,000 | 22,187; 22,124 | 93; 92% | 26.5; 0; 2.8; 2.0; 7.5; 1.7 |
+| Two-core nodes, 150,000 | 23,702; 20,800 | 77; 38% | 26.4; 0; 2.1; 1.9; 7.1; 1.8 |
+| 300,000, one member a node | 25,037; 20,656 | 59; 5%, with 457,615 failures | 19.6; 6.6; 1.4; 1.7; 7.3; 1.6 |
+| 300,000, two members | 19,020; 18,617 | 52; 65% | 33.4; 0; 2.4; 2.3; 7.9; 1.4 |
+| 300,000, three members | 16,557 | 0%: the generator's heap filled in the warm-up | |
+| `mail-write`, 40,000 | 7,876 | 99.5% | 39.6; 26.8; 6.7; 7.3; 31.5; 9.5 |
+| `mail-write`, 55,000, with 3.7 vCPUs of steal | 5,766 | 44% | |
+
+The threads are those of the first run. The second runs had an inline threshold of 25 to 50% in most turns, no shedding, later features and another host, so I cannot divide their loss among these.
+
+**The roofline is 24 µs, the target 33, and 150,000 a second cost 42.** The foreground no longer falls with the rate: it is 27 to 28 µs from 120,000 to 300,000 a second. So the rest is work for each transaction, and its profile is flat.
+With one member, site c's loop is at 92 to 98% at 300,000 a second, so a young collection of 12 ms every 4 s leaves a backlog. Two members need 21 of the 32 vCPUs with the generator, and each transaction then costs a quarter more.
+
+## Not built
+
+| Option | Reason |
+|---|---|
+| Followers fold their rows later | A memtable has about 100,000 commits to 65,000 of a node's 600,000 groups. Folding eight together would visit about 370,000 groups instead of 520,000, and write each memtable once more. I estimate under 1 µs |
+| One replication path | It removes code, and no cost: a healthy cluster commits in batches |
+| Accepts decoded on the socket thread | 3.5% of the loop at the peak. The next thing to try there |
+| One RocksDB key for a group's header and root | Up to 1 µs |
+
+## A floor of late requests
+
+After a load of one million groups on two-core nodes, 2.5 to 5.5% of the home reads and of the writes were late by one round trip in every second, however idle the nodes were.
+
+| Guess | Result |
+|---|---|
+| Shed shards that are never taken back | Wrong. The floor stayed with shedding disabled |
+| A client that fails over does not name its site, so another site becomes the home of a new group | True by the code, and fixed. No run showed it |
+| An overloaded load, or an overloaded warm-up, on equally fast nodes | No floor in three runs |
+| **One node is slower than the others during the load** | Reproduced by giving site c a third of a core, with shedding disabled |
+
+Site c fell behind, went on standby, and forwarded its clients' commits. The node that received one made its own site the home, for good: b created 3,844 of c's 30,000 groups, and c never led them.
+The home of a new group is now the site at which its commit entered the cluster. A group that is created while that site is suspected still gets another home.
+I infer that the same happened on the two-core nodes, where c stores every group. All their figures above have that floor.

@@ -375,9 +375,7 @@ public final class WritePipeline {
         }
         return replica.getLastPosition() == 0 && !inputs.isEmpty()
                 ? policy.chooseFirstPlacement(
-                        replica,
-                        voters,
-                        findClientSiteName(inputs.getFirst().call()))
+                        replica, voters, findClientSiteName(inputs.getFirst().call()))
                 : policy.choosePlacement(replica, voters);
     }
 

@@ -1,6 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import java.util.stream.IntStream;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -24,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -88,7 +88,8 @@ def measure_mail(cluster, options):
     for seed, (name, apply_change) in enumerate(changes.items(), start=2):
         start_time = int(time.time()) + 10 + options.groups // 10_000
         timing = ["--warmup", str(WARMUP_SECONDS), "--start-time", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(start_time))]
-        generator = subprocess.Popen([*bench, *timing, "--reuse-groups", "--seed", str(seed)], stdout=subprocess.PIPE)
+        command = [*bench, *timing, "--reuse-groups", "--seed", str(seed)]
+        generator = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         watcher = apply_change and cluster.start_watcher(start_time - int(time.time()) + WARMUP_SECONDS + options.duration)
         time.sleep(max(0, start_time + WARMUP_SECONDS - time.time()))
         if apply_change:

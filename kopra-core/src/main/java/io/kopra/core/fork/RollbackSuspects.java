@@ -91,7 +91,9 @@ final class RollbackSuspects {
         }
         for (int shard : rebuildingShards) {
             for (Join join : topology.getShardMap().getShards(shard).getJoinsList()) {
-                if (!isVerified(shard) || SiteSets.contains(findRebuiltSites(shard), join.getSite())) {
+                // What a rebuilt member has copied is also at its sources, which save it themselves.
+                if (join.getSite() != topology.getSite()
+                        && (!isVerified(shard) || SiteSets.contains(findRebuiltSites(shard), join.getSite()))) {
                     rebuildWindowEndNanos.put(shard, join.getSite(), computeWindowEndNanos());
                 }
             }

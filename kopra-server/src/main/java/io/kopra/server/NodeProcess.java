@@ -5,6 +5,7 @@ import io.kopra.server.config.NodeConfig;
 import io.kopra.server.launch.SiblingProcesses;
 import io.kopra.server.metrics.LogFormatter;
 import io.kopra.server.procedure.Installation;
+import io.kopra.server.procedure.Procedures;
 import io.kopra.server.scheduling.BackgroundScheduler;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
@@ -35,7 +36,7 @@ public final class NodeProcess {
         configureLibraries();
         Installation.preloadJdkFiles();
         NodeServer server = NodeServer.start(config);
-        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+        Thread.setDefaultUncaughtExceptionHandler(NodeProcess::handleUncaughtException);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(server, siblings), "kopra-shutdown"));
         BackgroundScheduler.startThread(
                 () -> server.findInstance().map(NodeInstance::readLoad).orElse(BackgroundScheduler.NodeLoad.NONE));
@@ -50,6 +51,15 @@ public final class NodeProcess {
         // With the defaults of 30 s and 10 s, a peer that returns at a new IP address stays unreachable for that long.
         Security.setProperty("networkaddress.cache.ttl", String.valueOf(NAME_CACHE_SECONDS));
         Security.setProperty("networkaddress.cache.negative.ttl", String.valueOf(NAME_CACHE_SECONDS));
+    }
+
+    /** A thread that a procedure's jar has started holds none of the node's state, and would fail on all nodes at once. */
+    private static void handleUncaughtException(Thread thread, Throwable failure) {
+        if (Procedures.isProcedureThread(thread)) {
+            LOGGER.log(Level.WARNING, "A thread of a procedure has failed: " + thread.getName(), failure);
+        } else {
+            haltProcess(failure);
+        }
     }
 
     /** Stops at once, with no shutdown hook: after a failed sync or a violated invariant, nothing more may be written. */

@@ -46,7 +46,9 @@ class ProcedureDeploymentTest {
             LocalCluster cluster = owner.getCluster();
             Cli cli = Cli.createWithArguments("--config", cluster.getClientConfigFile(), "--timeout", 60);
             cli.runJson("procedure", "rollback").requireError(1, "NOT_FOUND");
-            cli.runJson("procedure", "deploy", compileJar(NAME, "", 1)).requireSuccess();
+            String failingThread = "new Thread(() -> { throw new IllegalStateException(); }).start();";
+            cli.runJson("procedure", "deploy", compileJar(NAME, failingThread, 1))
+                    .requireSuccess();
             waitUntilActive(cli, 1, 0);
             assertThat(callProcedure(client)).isEqualTo(1);
 
@@ -116,6 +118,8 @@ class ProcedureDeploymentTest {
                 .requireError(1, "INVALID_JAR", "text.jar");
         cli.runJson("procedure", "deploy", compileJar(NAME, "Integer.parseInt(\"no digits\");", 9))
                 .requireError(1, "INVALID_JAR", "no digits");
+        cli.runJson("procedure", "deploy", compileJar(NAME, "java.util.Objects.requireNonNull(new byte[80 << 20]);", 9))
+                .requireError(1, "INVALID_JAR", "OutOfMemoryError");
         String exitingInitializer = """
                 try {
                     Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 9);

@@ -27,6 +27,12 @@ final class MemoryLimits {
         return Math.clamp((heapBytes / 2) >> 20, MIN_CHILD_HEAP_MIB, MAX_CHILD_HEAP_MIB);
     }
 
+    /** The heap in which a new version must load. A node holds it beside the versions that it replaces. */
+    int getLoadHeapMib() {
+        return Math.min(
+                getChildHeapMib(), Math.clamp((heapBytes / 8) >> 20, 2 * MIN_CHILD_HEAP_MIB, MAX_CHILD_HEAP_MIB));
+    }
+
     /** Adds to what the running calls have allocated, garbage included. Returns whether that is within the limit. */
     boolean addAllocatedBytes(long byteCount) {
         return allocatedBytes.addAndGet(byteCount) <= heapBytes / 4;

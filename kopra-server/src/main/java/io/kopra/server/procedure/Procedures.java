@@ -73,17 +73,17 @@ public final class Procedures implements Closeable {
 
     /**
      * Loads {@code jars} with the limits of this instance. Unless {@code isVerified}, a child process loads them first, so
-     * that an initializer that exits or never returns does not affect the node.
+     * that an initializer that exits, never returns or fills the heap does not affect the node.
      */
     Procedures loadVersion(List<Path> jars, Path versionDirectory, boolean isVerified)
             throws IOException, InterruptedException {
         ChildProcess.Settings settings = isolatedRunner.getSettings();
+        if (!isVerified) {
+            verifyJars(new ChildProcess.Settings(jars, settings.procedureTimeout(), limits.getLoadHeapMib()));
+        }
         IsolatedRunner runner =
                 new IsolatedRunner(new ChildProcess.Settings(jars, settings.procedureTimeout(), settings.heapMib()));
         try {
-            if (!isVerified) {
-                runner.awaitSharedProcess(LOAD_TIMEOUT);
-            }
             Procedures version = new Procedures(runner, versionDirectory, registry, limits);
             if (version.proceduresByName.values().stream().allMatch(SupervisedProcedure::isBuiltIn)) {
                 throw new IOException("No jar lists a procedure in META-INF/services/" + Procedure.class.getName());
@@ -93,6 +93,23 @@ public final class Procedures implements Closeable {
             runner.stopProcesses();
             throw failure;
         }
+    }
+
+    private static void verifyJars(ChildProcess.Settings settings) throws IOException, InterruptedException {
+        IsolatedRunner runner = new IsolatedRunner(settings);
+        try {
+            runner.awaitSharedProcess(LOAD_TIMEOUT);
+        } catch (IOException e) {
+            throw new IOException("With a heap of %d MiB: %s".formatted(settings.heapMib(), e.getMessage()), e);
+        } finally {
+            runner.stopProcesses();
+        }
+    }
+
+    /** A thread inherits its context class loader, so a thread of the node that a call has started lazily has it too. */
+    public static boolean isProcedureThread(Thread thread) {
+        return thread.getContextClassLoader() instanceof InstrumentingClassLoader
+                && !thread.getName().startsWith("kopra-");
     }
 
     public Map<String, Procedure> getProceduresByName() {

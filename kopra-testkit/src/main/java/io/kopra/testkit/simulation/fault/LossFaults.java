@@ -88,7 +88,10 @@ final class LossFaults {
             fault.scheduleAfter(delayNanos, () -> {
                 if (survivors.stream()
                         .map(Machine::getData)
-                        .allMatch(data -> data.isIntact() && data.getMemberId() != 0)) {
+                        .allMatch(data -> data.isIntact()
+                                && data.getMemberId() != 0
+                                && !ShardRecords.isEvicted(
+                                        fault.cluster.getMembership().getLatestMap(), data.getMemberId()))) {
                     fault.reportNotice("destroys the data of " + victim);
                     victim.getData().wipeDisks().run();
                 }

@@ -34,6 +34,7 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [Retryable refusals](retryable-refusals.md)
 - [Slow optimistic transactions](slow-transactions.md)
 - [Tables, indexes and jobs](tables.md)
+- [Timers](timers.md)
 
 ## Failure and overload
 
@@ -80,6 +81,7 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [The row cache, and short jobs](row-cache.md)
 - [Data beyond memory](large-data.md)
 - [An instrument for the aged store](aged-store-benchmark.md)
+- [Tuning the aged store](aged-store-tuning.md)
 - [Values outside the pages, batched reads and the erasure sweep](value-separation.md)
 
 ## Speed
@@ -96,6 +98,7 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [Prefetching replicas](prefetching.md)
 - [Cold and deoptimized JVMs](cold-start.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [Workloads that were not tuned](untuned-workloads.md)
 - [Where late writes wait](stage-histograms.md)
 - [Reads, procedures and the WAL on the loop's thread](run-to-completion.md)
 - [The priority of background threads](background-priority.md)

@@ -38,6 +38,7 @@ Not tried: a variant that leaves open frames unflushed when the version rises.
 ## Failures on the way
 
 - Seed 124 showed an old build that replayed a finalized WAL. The simulator lacked the check that `DataDirectory` makes before it opens the storage.
+- Seed 40000654, one of 5,000, finalized during a `node recover`. Its executor saves a map before it adopts it, and only the adoption raised the disk's label. `MapStore.forceMap` now raises it first.
 - When timers joined the simulator, its checker called their refusal at version 1 false. Runs with an upgrade now schedule timers only in commits: a message whose handler schedules one becomes a dead letter before the finalization.
 - I expected a restart to take a few seconds. A site needs 20 to 55 s until it is fully replicated again, because it takes its shards back in steps, so twelve restarts outlasted a load of 420 s.
 

@@ -20,6 +20,7 @@ import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.MapTransitions;
@@ -126,6 +127,7 @@ final class MapStore {
     void forceMap(UnaryOperator<ShardMap> change, Consumer<@Nullable RequestError> onFinished) {
         ShardMap successor = tryChange(change, onFinished);
         if (successor != null) {
+            runtime.clusterVersion().raiseVersion(ClusterVersions.getVersion(successor), "The cluster");
             batches.saveShardMap(successor);
             batches.runAfterSync(() -> {
                 publishMap(successor);

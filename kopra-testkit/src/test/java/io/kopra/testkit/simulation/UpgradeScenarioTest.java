@@ -9,11 +9,14 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.UpgradeFinalization;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.model.SupportedVersions;
 import io.kopra.testkit.simulation.check.VersionChecker;
 import io.kopra.testkit.simulation.cluster.Machine;
@@ -129,6 +132,34 @@ class UpgradeScenarioTest {
         VersionChecker.awaitOneVersion(script.cluster);
         assertThat(Objects.requireNonNull(script.getMachine(A).getShardMap()).getClusterVersion())
                 .isEqualTo(NEW_BUILD.highest());
+    }
+
+    /** D saves each map before it adopts it, until C's join has ended. */
+    @Test
+    void finalizationDuringARecoveryLabelsTheDiskBeforeItSavesTheMap() {
+        installBuild(NEW_BUILD, A, B, C, D, E);
+        MoveScript moves = new MoveScript(script);
+        Runnable deliverCopies = script.dropCopyMessages(
+                sent -> sent.sender().getSite() == C && sent.request().hasListHeaders());
+        List.of(A, B)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        Runnable restart = script.getMachine(C).getData().wipeDisks();
+        script.runFor(5 * LEASE_NANOS);
+        LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(1, 2, 3));
+        assertThat(script.changeMembership(D, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
+                .isNull();
+        script.runUntil(
+                () -> moves.getShard().getMemberIds(A) > 8 && moves.getShard().getMemberIds(B) > 8);
+        restart.run();
+        script.runUntil(() -> ShardRecords.getSystemShard(moves.getLatestMap()).getJoiningSites() == SiteSets.of(C));
+        script.runFor(2 * LEASE_NANOS);
+        assertThat(moves.getLatestMap().getRecoveryMemberId()).isEqualTo(D + 1);
+
+        assertThat(finalizeUpgrade(D, A, B, C, D, E)).isNull();
+
+        deliverCopies.run();
+        VersionChecker.awaitOneVersion(script.cluster);
+        assertThat(getStatus(A).getClusterVersion()).isEqualTo(NEW_BUILD.highest());
     }
 
     private void installBuild(SupportedVersions build, int... sites) {

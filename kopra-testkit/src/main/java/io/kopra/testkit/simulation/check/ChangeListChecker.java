@@ -58,8 +58,11 @@ final class ChangeListChecker {
     private final HeldAccepts heldAccepts;
     private final Map<Integer, Grantor> grantorsByMemberId = new HashMap<>();
 
+    /** For each synced accept, the sequence of the holder's last WAL batch with it. */
+    private final Map<HolderAccept, Long> sequencesByAccept = new HashMap<>();
+
     /** A delayed notice may report one of these as held after a rollback has erased it. The start-up check covers that loss. */
-    private final Set<HolderAccept> syncedAccepts = new HashSet<>();
+    private final Set<HolderAccept> erasedAccepts = new HashSet<>();
 
     /** {@code getLatestRecord} returns the record of a group's shard. */
     ChangeListChecker(Function<String, Shard> getLatestRecord, HeldAccepts heldAccepts) {
@@ -84,7 +87,7 @@ final class ChangeListChecker {
         AcceptId id = new AcceptId(
                 groupId,
                 Ballots.createMark(accepted.getBallot(), accepted.getFirstPosition() + accepted.getEntriesCount() - 1));
-        syncedAccepts.add(new HolderAccept(memberId, id, accepted.getEntriesList()));
+        sequencesByAccept.put(new HolderAccept(memberId, id, accepted.getEntriesList()), sequence);
         Shard record = getLatestRecord.apply(groupId);
         if (ShardRecords.countVoters(record, voterId -> voterId == memberId) == 0) {
             return; // The accept is of an earlier epoch, and the member's grants do not count in this one.
@@ -97,6 +100,15 @@ final class ChangeListChecker {
                         .add(new DurableAccept(id, accepted.getEntriesList(), sequence, record.getEpoch()));
             }
         }
+    }
+
+    /** The member's disk lacks the WAL batches after {@code lastSequence}. */
+    void recordLostBatches(int memberId, long lastSequence) {
+        sequencesByAccept.forEach((accept, sequence) -> {
+            if (accept.holderId == memberId && sequence > lastSequence) {
+                erasedAccepts.add(accept);
+            }
+        });
     }
 
     /** Must be called before {@link #checkReply} for the same {@code frame}. */
@@ -128,7 +140,7 @@ final class ChangeListChecker {
                             || accept.epoch > frame.getShardMapVersion()
                             || isEitherMemberReplaced(frame, grantor.sentMap, groupId)
                             || Ballots.selectHigherMark(listed, mark).equals(listed)
-                            || syncedAccepts.contains(new HolderAccept(holderId, accept.id, accept.entries))
+                            || erasedAccepts.contains(new HolderAccept(holderId, accept.id, accept.entries))
                             || heldAccepts.isHeld(holderId, groupId, mark),
                     "change list",
                     "Member %d sends reader_cursor=%d to member %d, which lacks position %d of %s in batch %d and has"

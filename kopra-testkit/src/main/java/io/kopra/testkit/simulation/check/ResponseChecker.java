@@ -260,13 +260,23 @@ final class ResponseChecker {
 
     private boolean describesState(Request request, Response response, String source) {
         return !request.getCommit().hasResolveDeadLetter()
-                && !VersionChecker.isVersionRefusal(response)
+                && !(VersionChecker.isVersionRefusal(response) && mayChangeTimers(request))
                 && switch (response.getError().getCode()) {
                     case CONDITION_FAILED, PROCEDURE_FAILED, STALE_POSITION -> true;
                     case INVALID_REQUEST, LIMIT_EXCEEDED, PERMISSION_DENIED, ERROR_CODE_UNSPECIFIED ->
                         throw createFalseRefusal(response, source);
                     default -> false;
                 };
+    }
+
+    /** The model does not know the effects of a commit that is no action. */
+    private boolean mayChangeTimers(Request request) {
+        if (!request.hasCommit()) {
+            return false;
+        }
+        Action action =
+                registry.findAction(ActionRegistry.decodeId(request.getCommit().getTransactionId()));
+        return action == null || !action.timerChanges().isEmpty();
     }
 
     /** A refusal that depends on the rows is a current read, and must be true of the position that it names. */

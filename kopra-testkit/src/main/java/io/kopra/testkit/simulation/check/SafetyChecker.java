@@ -188,6 +188,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         }
         checksByGroupId.values().forEach(checks -> checks.consensus.rollBackImage(memberId, lastSequence));
         termChecker.rollBackTerms(memberId, lastSequence);
+        changeListChecker.recordLostBatches(memberId, lastSequence);
         NavigableMap<Long, ShardMap> maps = Objects.requireNonNull(durableMaps.get(memberId));
         maps.tailMap(lastSequence + 1).clear();
         adoptMap(memberId, Objects.requireNonNull(maps.lastEntry()).getValue(), _ -> true);

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.check;
 
+import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
@@ -21,9 +22,11 @@ import io.kopra.testkit.simulation.cluster.MembershipHistory;
 import io.kopra.testkit.simulation.cluster.SimulatedCluster;
 import io.kopra.testkit.simulation.cluster.Violation;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Checks that no build meets the data of a cluster version that it lacks, and that no disk has such data without its label. */
 public final class VersionChecker implements ClusterObserver {
@@ -34,6 +37,11 @@ public final class VersionChecker implements ClusterObserver {
 
     /** The highest version of the frames that each member's current process has received. */
     private final Map<Machine, Integer> receivedVersions = new HashMap<>();
+
+    private final Set<ByteString> submittedCommitIds = new HashSet<>();
+
+    /** The commits that first arrived while all disks had the label of timers. A stop clears it, since a disk may then roll back. */
+    private final Set<ByteString> postUpgradeCommitIds = new HashSet<>();
 
     private final SimulatedCluster cluster;
 
@@ -47,7 +55,25 @@ public final class VersionChecker implements ClusterObserver {
     }
 
     @Override
+    public void onCallSubmitted(Machine machine, Call call) {
+        ByteString commitId = call.getRequest().getCommit().getTransactionId();
+        if (cluster.getInitialBuild().highest() < ClusterVersions.TIMERS
+                && submittedCommitIds.add(commitId)
+                && cluster.getMachines().stream()
+                        .allMatch(other -> other.getHardware().clusterVersion >= ClusterVersions.TIMERS)) {
+            postUpgradeCommitIds.add(commitId);
+        }
+    }
+
+    @Override
     public void onCallAnswered(Machine machine, Call call, Response response) {
+        Violation.requireTrue(
+                !isVersionRefusal(response)
+                        || !postUpgradeCommitIds.contains(
+                                call.getRequest().getCommit().getTransactionId()),
+                CHECK,
+                "%s refuses a timer that was first requested after all disks had its version",
+                machine);
         Violation.requireTrue(
                 !isVersionRefusal(response) || cluster.getInitialBuild().highest() < ClusterVersions.TIMERS,
                 CHECK,
@@ -65,6 +91,7 @@ public final class VersionChecker implements ClusterObserver {
     @Override
     public void onProcessStopped(Machine machine) {
         receivedVersions.remove(machine);
+        postUpgradeCommitIds.clear();
     }
 
     @Override

@@ -26,10 +26,15 @@ final class LossTracker {
     /** The shards for which a recovery has been requested, and is in no map yet. */
     private final Set<Integer> requestedRecoveries = new HashSet<>();
 
+    private final Set<Integer> shardsWithPermittedLoss = new HashSet<>();
     private boolean hasRecoveryCommand;
 
     LossTracker(SimulatedCluster cluster) {
         this.cluster = cluster;
+    }
+
+    boolean hasPermittedLoss(int shard) {
+        return shardsWithPermittedLoss.contains(shard);
     }
 
     /** Called before {@code machine} handles {@code change}. */
@@ -177,6 +182,7 @@ final class LossTracker {
                 .<Set<Integer>>map(memberIds ->
                         new TreeSet<>(Sets.filter(memberIds, id -> findDisk(id).isPresent())))
                 .toList();
+        shardsWithPermittedLoss.add(shard);
         PermittedLoss loss = new PermittedLoss(cause, shard, survivorSets, incarnations);
         MembershipHistory membership = cluster.getMembership();
         if (shard == ShardRecords.computeSystemShard(membership.getLatestMap())) {

@@ -97,6 +97,12 @@ public final class SimulatedCluster {
         return settings;
     }
 
+    /** Returns whether a fault or a command has permitted a loss of maps, or a loss in the shard of {@code groupId}. */
+    public boolean hasPermittedLoss(String groupId) {
+        return membership.hasPermittedMapLoss()
+                || lossTracker.hasPermittedLoss(Shards.computeShard(groupId, initialShardMap.getShardsCount()));
+    }
+
     public SupportedVersions getInitialBuild() {
         return initialBuild;
     }

@@ -103,8 +103,9 @@ final class Operator {
                 .toList();
         List<Integer> lostIds = lostMembers.stream().map(Member::getMemberId).toList();
         LostMembers.Builder lost = LostMembers.newBuilder().addAllMemberIds(lostIds);
-        survivors.forEach(member -> getStatus(member)
-                .getLostRowsGroupIdsList()
+        // The command permits a loss, so a node's report alone must not cause it.
+        survivors.forEach(member -> getStatus(member).getLostRowsGroupIdsList().stream()
+                .filter(cluster::hasPermittedLoss)
                 .forEach(groupId -> lost.putLostRowsMemberIds(groupId, member.getMemberId())));
         MembershipChange change =
                 MembershipChange.newBuilder().setDeclareLost(lost).build();

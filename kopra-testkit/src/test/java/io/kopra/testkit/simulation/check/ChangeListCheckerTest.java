@@ -93,7 +93,7 @@ class ChangeListCheckerTest {
 
     @Test
     void acceptsReplyThatOmitsAnAcceptWhichTheHolderSyncedBeforeItsRollback() {
-        recordAcceptAroundHolderRollback(Entry.getDefaultInstance());
+        recordAcceptAroundHolderRollback(Entry.getDefaultInstance(), SEQUENCE - 1);
 
         assertThatCode(() -> checkReply(1)).doesNotThrowAnyException();
     }
@@ -101,13 +101,20 @@ class ChangeListCheckerTest {
     @Test
     void rejectsReplyIfTheHolderSyncedOtherEntriesInTheSameBallot() {
         recordAcceptAroundHolderRollback(
-                Entry.newBuilder().setPreviousHistoryId(7).build());
+                Entry.newBuilder().setPreviousHistoryId(7).build(), SEQUENCE - 1);
 
         assertViolates("change list", () -> checkReply(1));
     }
 
-    /** The holder syncs {@code holderEntry} and stops. The grantor then syncs the default entry at that position. */
-    private void recordAcceptAroundHolderRollback(Entry holderEntry) {
+    @Test
+    void rejectsReplyIfTheHolderLacksASyncedAcceptThatNoRollbackErased() {
+        recordAcceptAroundHolderRollback(Entry.getDefaultInstance(), SEQUENCE);
+
+        assertViolates("change list", () -> checkReply(1));
+    }
+
+    /** The holder syncs {@code holderEntry} and rolls back to {@code lastSequence}. The grantor then syncs the default entry. */
+    private void recordAcceptAroundHolderRollback(Entry holderEntry, long lastSequence) {
         AcceptedEntries accepted = AcceptedEntries.newBuilder()
                 .setBallot(Ballot.newBuilder().setRound(1).setSite(LEADER_SITE))
                 .setFirstPosition(1)
@@ -119,6 +126,7 @@ class ChangeListCheckerTest {
                 GROUP_ID,
                 accepted.toBuilder().setEntries(0, holderEntry).build());
         checker.recordStop(HOLDER_ID);
+        checker.recordLostBatches(HOLDER_ID, lastSequence);
         checker.recordDurableAccept(GRANTOR_ID, SEQUENCE, GROUP_ID, accepted);
     }
 

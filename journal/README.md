@@ -46,6 +46,7 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [The bounds of a node's memory](memory-bounds.md)
 - [One memory pool](memory-pool.md)
 - [Keeping heavy requests from delaying other groups](workload-isolation.md)
+- [A rate limit for a certificate that overloads a node](certificate-limits.md)
 - [What sustained the overload after an outage](outage-cost.md)
 - [One rule for successors](successors.md)
 - [One witness in an outage, and replica limits](one-witness.md)
@@ -98,6 +99,7 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [Prefetching replicas](prefetching.md)
 - [Cold and deoptimized JVMs](cold-start.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [The loop's interval, and the timing of votes](iteration-timing.md)
 - [Workloads that were not tuned](untuned-workloads.md)
 - [Where late writes wait](stage-histograms.md)
 - [Reads, procedures and the WAL on the loop's thread](run-to-completion.md)

@@ -40,11 +40,11 @@ The generator was also a limit by itself: one client thread carried b's and c's 
 | 4 | Roles and the skipped witness last for 32 entries | Fetches in the outage no longer rise to 1,700 a second. The lists grow, by at most the third of the writes that came after a group's fifth |
 | 5 | Light also means under 2,000 requests a second at each peer | Not seen again |
 | 6 | While calls fail and the client's loop is late, its limit is 250 ms of its work. An expired call is not sent | At 300,000 with two members, the warm-up's overload ended within 15 s. The extra clients have a share in that |
-| 7 | A retry skips a node that has just answered only `NO_MAJORITY`. First attempts are the probes | See the last table |
-| | The stream's minimum rate is a sixth of what it was, and its schedule is quadratic and twice as long | It starts slowly while the peers have the least capacity |
-| | No shedding between equally busy nodes. A prompt node takes blocks back although its loop looks full. The backoff grows only if a take-back has failed | Blocks that were shed in a warm-up had stayed away for a whole run of 100 s |
+| 7 | A retry skips a node that has just answered only `NO_MAJORITY`. First attempts are the probes | The dark site's loop fell from 45 to 28%, with two members |
+| | After an outage of 10 s or more, the stream's minimum rate is a sixth of what it was. Its schedule is quadratic | It starts slowly while the peers have the least capacity |
+| | No shedding between equally busy nodes. A prompt node takes blocks back although its loop looks full. The backoff grows only if a take-back has failed | Only scripted tests. The suspicion behind it, that shed blocks kept 2% of the reads late, was wrong |
 
-With the changes for causes 1 to 6 and the quadratic schedule, but not its doubling:
+With the changes for causes 1 to 6 and the slower start of the stream:
 
 | | Failed | Stall | Writes in budget: before; from 6 s after the cut; after the heal | After the heal, a second: elections; majority reads; fetches | In batches |
 |---|---|---|---|---|---|
@@ -55,6 +55,31 @@ With the changes for causes 1 to 6 and the quadratic schedule, but not its doubl
 | 300,000, three members, compiling every branch | 1.71 million | 12.7 s | 24; 0; 0% | 130; 150; 2,500 | 95 to 98% |
 
 A run with one member was lost to its host, for which the virtual CPUs waited 1,360 s.
+
+## The other faults, and a schedule that was too slow
+
+The next build had all changes, an iteration interval of up to 3 ms, and a schedule of four times the outage (60 to 240 s) with the low minimum rate for every standby.
+
+| Case | Failed | Notes |
+|---|---|---|
+| 200,000, two members; the virtual CPUs waited 973 s | 1.19 million | 61,000 of them before the cut, so it says little about the build. **The result of 0 is not confirmed on this build** |
+| 200,000, one member, contended | 490,771 | The loops of a, b and d were at 92 to 97%. So the default stays two on 32 cores |
+| 250,000, two members | 1.00 million | 90% of the writes were in budget before. Failures went on for the 115 s after the heal, with the stream at 2,000 to 4,000 groups a second |
+| 300,000, two members; b1 is paused for 1 s | 276,000 in the next 20 s | b1 then streamed only 370 groups a second, and had not finished. The cut of c on top of that failed 2.6 million more |
+| 170,000, one member; a1 has a third of its CPU | 88,484 | 68,000 in the first 5 s, 21,000 in the next, then none. Writes in budget stayed at 52 to 61%, against 93. 16% were served away from home |
+| 120,000, four nodes a site; c1 is killed | 0 | A stall of 2.4 s. The most that another node's CPU use rose was 1.31 times |
+
+**The longer schedule did not help.** Near the capacity, the standby itself is the overload, so a slow stream only makes the failures last longer. I went back to twice the outage, and a short stall has its former minimum rate.
+That combination has not run on 32 cores.
+
+## What is left
+
+- The protocol no longer feeds on itself: 95 to 100% of the commits stay in batches. The outage is now limited by the plain cost of the loops of a, b and d, which rises by about half. The profile has no single large item:
+  decoding and writing back replicas, encoding retained entries, and lists. The checkpoint thread also takes 20 to 60% of a core.
+- The return costs more than the outage even with a slow stream. Listed changes rise from 13,000 to 55,000 a second at 250,000. Start there, and with grants for a range of shards.
+- Most failures after a heal came with almost no `overload_refusals` at the nodes. I did not find which limit refused them: the admission queue, a forward window or the client.
+- With a slow node, 35,000 changes a second are listed, probably to the substitute. Its writes are late by more than the detour explains.
+- Not measured: refusals within 1 s at three times the capacity (66% in one run at five times a lower rate), the ten-minute outage, and slow disks and links.
 
 ## Faulty variants of the receipts
 

@@ -24,4 +24,5 @@ The [assignment](assignment.md) gives member *i* of every node the same slice of
 `kopra cluster` starts each member itself with `--member-index`, so that it can pause and kill them without process groups. Its default is one member for every three cores of a node's share, at most four:
 two with five nodes on 32 cores, which leaves cores for the proxy and the generator.
 
-**Not measured.** The default counts on a quiet or dedicated machine.
+On 32 cores, one member is cheaper while the cluster is healthy: 9.5 cores against 14 to 17 at 200,000 a second. But it [fails requests](outage-cost.md) when a site is cut off, where two and three did not. So the default stays two.
+The default for a dedicated machine is not measured.

@@ -168,7 +168,7 @@ public final class BackgroundRepair {
     private void runStep() {
         long startNanos = runtime.getNowNanos();
         pacer.addCredit(startNanos);
-        pacer.getRate().setStreaming(stream.hasSchedule());
+        pacer.getRate().setLowMinimum(stream.mayStartSlowly());
         pacer.getRate().recordStoreWait(measureStoreWaitNanos());
         boolean isBusy = countInFlight() >= RepairPacer.MIN_WINDOW;
         if (stream.isRunning() && canWrite() && !runtime.isDiskFull()) {

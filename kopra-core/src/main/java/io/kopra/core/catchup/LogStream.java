@@ -41,10 +41,12 @@ public final class LogStream {
     /** Under light load, the standby ends in so many ticks. The steps stop if the repairs on demand end the light load. */
     private static final int LIGHT_RETURN_TICKS = 4;
 
-    /** The stream is due after four times the length of the outage, but within these bounds: 60 and 240 s by default. */
-    private static final int MIN_SCHEDULE_LEASES = 30;
+    /** The stream is due after twice the length of the outage, but within these bounds: 30 and 200 s by default. */
+    private static final int MIN_SCHEDULE_LEASES = 15;
 
-    private static final int MAX_SCHEDULE_LEASES = 120;
+    private static final int MAX_SCHEDULE_LEASES = 100;
+
+    private static final int MIN_LONG_OUTAGE_LEASES = 5;
 
     /** A pass omits each shard's last seconds. After so many groups, a second pass is cheaper than single repairs of those. */
     private static final int MIN_GROUPS_FOR_SECOND_PASS = 4_096;
@@ -178,7 +180,7 @@ public final class LogStream {
         if (load.needsStandby()) {
             standby.startStandby();
         }
-        isBehindSchedule = hasSchedule() && computeFinishedFraction() < computeDueFraction();
+        isBehindSchedule = standby.getShardCount() > 0 && computeFinishedFraction() < computeDueFraction();
     }
 
     private double computeFinishedFraction() {
@@ -197,7 +199,7 @@ public final class LogStream {
         long leaseNanos = runtime.intervals().leaseNanos();
         double elapsedFraction = (double) (runtime.getNowNanos() - startNanos)
                 / Math.clamp(
-                        4 * (startNanos - caughtUpNanos),
+                        2 * (startNanos - caughtUpNanos),
                         MIN_SCHEDULE_LEASES * leaseNanos,
                         MAX_SCHEDULE_LEASES * leaseNanos);
         return elapsedFraction * elapsedFraction;
@@ -213,8 +215,11 @@ public final class LogStream {
         return loadPressure;
     }
 
-    boolean hasSchedule() {
-        return standby.getShardCount() > 0;
+    /** After a short stall there is little to stream, and the standby costs the peers more than the stream does. */
+    boolean mayStartSlowly() {
+        return standby.getShardCount() > 0
+                && startNanos - caughtUpNanos
+                        >= MIN_LONG_OUTAGE_LEASES * runtime.intervals().leaseNanos();
     }
 
     boolean isBehindSchedule() {

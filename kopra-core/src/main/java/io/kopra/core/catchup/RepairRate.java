@@ -13,7 +13,7 @@ final class RepairRate {
 
     private static final double MAX_STEP_COST = 1024;
 
-    /** A stream needs no high minimum, since its schedule raises the rate. */
+    /** The stream after a long outage needs no high minimum, since its schedule raises the rate. */
     private static final double MIN_STREAM_STEP_COST = 4;
 
     private static final double MAX_INCREASE = 0.15;
@@ -54,7 +54,7 @@ final class RepairRate {
 
     private double stepCost = MIN_STEP_COST;
     private double pressure;
-    private boolean isStreaming;
+    private boolean hasLowMinimum;
     private boolean isBehindSchedule;
 
     // Of the current period.
@@ -91,8 +91,8 @@ final class RepairRate {
         this.isBehindSchedule = isBehindSchedule;
     }
 
-    void setStreaming(boolean isStreaming) {
-        this.isStreaming = isStreaming;
+    void setLowMinimum(boolean hasLowMinimum) {
+        this.hasLowMinimum = hasLowMinimum;
     }
 
     /** Reports the higher of {@link LiveLatency#pollPressure} and {@link CatchUpLoad#computePressure}. */
@@ -121,7 +121,7 @@ final class RepairRate {
         double factor = mustDecrease
                 ? DECREASE_FACTOR
                 : Math.max(DECREASE_FACTOR, 1 + MAX_INCREASE * (isBehindSchedule ? 1 : 1 - pressure));
-        stepCost = Math.clamp(stepCost * factor, isStreaming ? MIN_STREAM_STEP_COST : MIN_STEP_COST, MAX_STEP_COST);
+        stepCost = Math.clamp(stepCost * factor, hasLowMinimum ? MIN_STREAM_STEP_COST : MIN_STEP_COST, MAX_STEP_COST);
         periodEndNanos = endNanos + periodNanos;
         totalDelayNanos = 0;
         delayCount = 0;

@@ -49,9 +49,11 @@ public final class VersionChecker implements ClusterObserver {
         this.cluster = cluster;
     }
 
+    /** A deletion of the group erases the message of a recorded refusal, but not {@code is_retryable}. */
     static boolean isVersionRefusal(Response response) {
         return response.getError().getCode() == ErrorCode.INVALID_REQUEST
-                && response.getError().getMessage().equals(TIMER_REFUSAL);
+                && response.getError().getIsRetryable()
+ && List.of(TIMER_REFUSAL, "").contains(response.getError().getMessage());
     }
 
     @Override

@@ -53,7 +53,7 @@ public final class VersionChecker implements ClusterObserver {
     static boolean isVersionRefusal(Response response) {
         return response.getError().getCode() == ErrorCode.INVALID_REQUEST
                 && response.getError().getIsRetryable()
- && List.of(TIMER_REFUSAL, "").contains(response.getError().getMessage());
+                && List.of(TIMER_REFUSAL, "").contains(response.getError().getMessage());
     }
 
     @Override

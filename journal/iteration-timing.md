@@ -109,3 +109,13 @@ After a load of one million groups on two-core nodes, 2.5 to 5.5% of the home re
 Site c fell behind, went on standby, and forwarded its clients' commits. The node that received one made its own site the home, for good: b created 3,844 of c's 30,000 groups, and c never led them.
 The home of a new group is now the site at which its commit entered the cluster. A group that is created while that site is suspected still gets another home.
 I infer that the same happened on the two-core nodes, where c stores every group. All their figures above have that floor.
+
+## The final build
+
+One run each, with no switches; [Performance](../docs/performance.md) has the figures.
+
+- **The fix did not put the two-core nodes in budget.** Site c shed shards during a load of 85 s, and had won 133,000 elections at its end, against b's 300,000. Late writes then fell from 52% to 6% in 50 s,
+  presumably as c took its groups back one election at a time. I did not check their homes. The load took 48 to 85 s in five runs, the later builds being slower; that may be a regression, or the hosts.
+- **3 ms may be too long for one member with a socket thread.** At 200,000 a second, 3 to 6% of the writes were late throughout, with iterations of 2 ms, of which the inline jobs are a part.
+  An earlier build at 1 ms kept 99% in budget for 8 s on 600,000 groups, with 9.5 cores instead of 8.0. Measure 2 ms there next.
+- `mail-write` cost 151 µs against 127 in the first run. Checkpoints and RocksDB took 52 instead of 41, in a longer run, and the foreground 82 instead of 73, with a shorter interval.

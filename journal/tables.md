@@ -44,7 +44,7 @@ A job of 2,000 groups in 4,096 shards took 8 s on two cores that also ran the fi
 
 ## The developer's artifacts
 
-The embedded cluster is a real node, so it needs no second implementation of queues, watches and timers. On two busy cores its first start in a JVM takes 4.2 s, which is class loading, and each later one 0.8 to 0.9 s.
+The embedded cluster is a real node, so it needs no second implementation of queues, watches and timers. On eight nearly idle cores its first start in a JVM takes 2.9 to 3.6 s, against a target of 2 s. That is mostly class loading: each later start takes 0.5 to 0.8 s.
 
 Its first use from outside the build found a bug of the released client. Maven gave an application Netty 4.2.17 through gRPC, beside the client's native transport of 4.2.21.
 That failed to load, and the client silently used NIO. The client now names those modules itself.

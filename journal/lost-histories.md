@@ -134,6 +134,18 @@ with "Change reset tokens at select-map, ..." applied directly to 830ac85a. The 
 reader's old lease request afterwards. The reply names the erased run, so the restarted reader drops it. The checker forgave this only if the grantor had synced before the reader's stop. It now also
 forgives an accept that the reader has synced itself, and the seed ends with no violation. |
 
+### Rows that only a former voter has
+
+Default seed 40000070 violated `membership convergence` with one lost disk of three. A group's full sites were b and c. c2 had replaced c1 and was backfilling, b1 was wiped, and all hosts lost power.
+The resync of c2 lists only the voters, so it found no rows and waited for `force-start`, although the retained c1 had them. Without c2, the system shard had no majority.
+No data was lost, but the advised command would have emptied the group.
+
+A resync that is not forced now leaves a backfilling group to its backfill while the shard retains a former voter (`CopyPage.mayBackfillFromFormerVoter`). That replica has no rows to discard.
+`voterBackfillsFromTheFormerVoterAfterAPowerLoss` fails without the fix. A reboot of the new voter alone passed without it.
+
+Two cases remain, by reading. A node that is forced for another reason still empties such a group, and a voter with rows below the stable position still waits.
+Both need the deciding listing to include the retained members, as a recovery's does.
+
 ### Lost rows with an intact majority
 
 In seed 720349 both full replicas of a group were rolled back, and a witness that had just joined was not. One full replica was rebuilt. The other passed its resync against the old witness.

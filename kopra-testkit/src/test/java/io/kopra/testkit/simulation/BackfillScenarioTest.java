@@ -186,6 +186,30 @@ class BackfillScenarioTest {
         assertThat(script.readCount(GROUP_ID, A)).isOne();
     }
 
+    /** The resync lists only the witnesses D and E, while the former voter of C has the last rows. */
+    @Test
+    void voterBackfillsFromTheFormerVoterAfterAPowerLoss() {
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        Runnable deliverRows = moves.dropRowRequests();
+        Runnable restartFormerVoter = script.getMachine(C).killProcess();
+        script.runFor(6 * LEASE_NANOS);
+        Machine successor = moves.replaceNode(C);
+        moves.awaitVoter(successor);
+        restartFormerVoter.run();
+        script.runFor(10 * LEASE_NANOS);
+        List.of(A, B)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        script.runFor(3 * LEASE_NANOS);
+
+        script.cluster.getMachines().stream().map(Machine::cutPower).toList().forEach(Runnable::run);
+        deliverRows.run();
+
+        moves.auditCluster();
+        assertThat(script.readCount(GROUP_ID, A)).isOne();
+        assertThat(successor.sumCounters()).containsEntry("emptied_groups", 0L);
+    }
+
     /** Only the former voter answers, and its rows lack entries that every voter has trimmed. */
     @Test
     void rowsBelowTheStablePositionAreNotInstalled() {

@@ -385,7 +385,9 @@ final class CopyPage {
         int chosenIndex = NO_SOURCE;
         List<PulledGroup> pulled = new ArrayList<>();
         for (Group group : groups.values()) {
-            if (keepsLastRows && lacksRows(group) && group.findRows(group.getStablePosition()) == NO_SOURCE) {
+            if (mayBackfillFromFormerVoter(group)) {
+                group.isLost = false;
+            } else if (keepsLastRows && lacksRows(group) && group.findRows(group.getStablePosition()) == NO_SOURCE) {
                 group.isFallback = group.isLost && acceptsLostRows;
                 if (!group.isFallback) {
                     continue;
@@ -427,6 +429,16 @@ final class CopyPage {
             }
         }
         return pulled.isEmpty() ? null : new Pull(listings.get(chosenIndex).source(), pulled);
+    }
+
+    /**
+     * Returns whether a resync that is not forced leaves the group's rows to its unfinished backfill. A retained former voter is
+     * not listed, and may have the last copy. This replica has no rows that a skip could discard.
+     */
+    private boolean mayBackfillFromFormerVoter(Group group) {
+        return !acceptsLostRows
+                && group.getReplica().isBackfilling()
+                && topology.getShardMap().getShards(shard).getRetainedMemberIdsCount() > 0;
     }
 
     /** Returns whether this node has the whole remaining log of a lost group, and must now take old rows or none. */

@@ -134,6 +134,18 @@ with "Change reset tokens at select-map, ..." applied directly to 830ac85a. The 
 reader's old lease request afterwards. The reply names the erased run, so the restarted reader drops it. The checker forgave this only if the grantor had synced before the reader's stop. It now also
 forgives an accept that the reader has synced itself, and the seed ends with no violation. |
 
+### Seeds that are not traced
+
+With default settings, one of the 12,000 seeds from 41,000,000 failed on e278982d, and four of the 20,000 from 42,000,000 on ab40d8fd. Each may be the product's fault or the checker's.
+
+| Seed | Violation | Faults |
+|---|---|---|
+| 42008717 | `lost commit`: g1 continues from position 0, and had to keep 39 | `SHARD_ROLLBACK` of all three voters, then `INTERRUPTED_RECOVERY` |
+| 42015306 | `lost commit`: g2 continues from position 2, and had to keep 5 | `SHARD_ROLLBACK` of all five voters |
+| 42011605 | `false data loss`: a forced map omits the intact a2 | `MAJORITY_LOSS`, `FORCED_START` |
+| 42003334 | `membership convergence`: a move of c1's shard never ends | |
+| 41000481 | `progress`: a commit gets `NO_MAJORITY` after the faults | |
+
 ### Rows that only a former voter has
 
 Default seed 40000070 violated `membership convergence` with one lost disk of three. A group's full sites were b and c. c2 had replaced c1 and was backfilling, b1 was wiped, and all hosts lost power.

@@ -96,3 +96,19 @@ That combination has not run on 32 cores.
 - **Grants for a range of shards** would remove the receipts and their waits altogether. They change the lease rule, and need care at each hand-back. Batching the receipts changes no rule.
 - **A home could leave its idle groups with the successor's ballot,** since its next term continues the round. That saves 800 background announcements a second after a catch-up. Not landed: status and a test expect the home to lead.
 - **A listed change could be checked against the cached header** without decoding the replica. But that skips the check for forks, which needs the group's state.
+
+## Before and after, alternating
+
+5a70d388 and 36e8027f ran in turn on 32 virtual CPUs, with two members a node and each its own generator: `bench outage --outage-site c --rate 200000 --groups 600000 --threads 4 --warmup 25
+--verify-unwritten 0.002 --cut-after 12 --cut-duration 30 --duration 72`. The host was contended, and became less so from run to run. That favors the later build, and the failures follow the steal.
+
+| Build | Steal in vCPUs | Failed | Stall | Writes in budget: before; during; after the return |
+|---|---|---|---|---|
+| Before | 6.9 | No result: its verification timed out | | |
+| After | 6.8 | 1,906,833 | 10 s | 72; 2; 0% |
+| Before | 5.1 | 3,189,106 | 11 s | 54; 7; 0% |
+| After | 4.3 | 606,635 | 3.3 s | 96; 20; 1% |
+| Before | 4.3 | 2,051,863 | 10 s | 69; 25; 0% |
+| After | 1.1 | 0 | 2.9 s | 96; 44; 12% |
+
+Every finished run verified its answers. No catch-up ended within its run.

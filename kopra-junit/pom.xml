@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <parent><groupId>io.kopra</groupId><artifactId>kopra</artifactId><version>0.6.0</version></parent>
   <artifactId>kopra-junit</artifactId>
-  <description>The annotation of tests that are expected to fail</description>
+  <description>Test support: expected failures and reserved ports</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>

@@ -25,9 +25,11 @@ def run_kopra(*arguments: object) -> None:
     subprocess.run([ROOT / "kopra", *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
 
 
-def find_free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return f"127.0.0.1:{server.getsockname()[1]}"
+def reserve_address(reservation: socket.socket) -> str:
+    """Binds reservation without listening, so that only a server with SO_REUSEADDR can use its port."""
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return f"127.0.0.1:{reservation.getsockname()[1]}"
 
 
 def fetch_data(address: str, path: str, **parameters: str) -> Any:
@@ -73,7 +75,7 @@ def main() -> None:
             "scrape_configs": [{"job_name": "kopra", "static_configs": [{"targets": targets}]}],
         }
         (directory / "prometheus.yml").write_text(json.dumps(prometheus_config))
-        address = find_free_address()
+        address = reserve_address(cleanup.enter_context(socket.socket()))
         prometheus = cleanup.enter_context(
             subprocess.Popen(["prometheus", f"--web.listen-address={address}", "--log.level=error"], cwd=directory)
         )

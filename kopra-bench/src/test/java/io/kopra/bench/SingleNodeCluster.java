@@ -6,11 +6,10 @@ import io.kopra.client.AdminClient;
 import io.kopra.client.ClientConfig;
 import io.kopra.client.KopraClient;
 import io.kopra.core.membership.ShardMaps;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.NodeServer;
 import io.kopra.server.config.NodeConfig;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -25,10 +24,7 @@ final class SingleNodeCluster implements AutoCloseable {
     private final NodeServer server;
 
     SingleNodeCluster(Path directory) throws IOException {
-        String address;
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = "127.0.0.1:" + socket.getLocalPort();
-        }
+        String address = TestPorts.reserveAddress();
         server = NodeServer.start(
                 NodeConfig.newBuilder("a1", address, directory.resolve("a1"))
                         .setStorageMemoryBytes(64 << 20)

@@ -5,15 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.google.gson.JsonObject;
 import io.kopra.client.ClientConfig;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.NodeServer;
 import io.kopra.server.config.NodeConfig;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,19 +37,13 @@ class DeploymentTest {
     @BeforeEach
     void renderDeployment() throws IOException {
         StringBuilder hosts = new StringBuilder("data_directory: data\nsites:\n");
-        List<ServerSocket> freePorts = new ArrayList<>();
         for (String name : NODE_NAMES) {
-            freePorts.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-            hosts.append("  %s: {%s: '127.0.0.1:%d'}\n"
-                    .formatted(name.charAt(0), name, freePorts.getLast().getLocalPort()));
+            hosts.append("  %s: {%s: '127.0.0.1:%d'}\n".formatted(name.charAt(0), name, TestPorts.reservePort()));
         }
         Path hostsFile = Files.writeString(directory.resolve("hosts.yaml"), hosts);
         Cli.createWithArguments()
                 .runJson("deploy", "render", "--hosts", hostsFile, "--output", directory)
                 .requireSuccess();
-        for (ServerSocket freePort : freePorts) {
-            freePort.close();
-        }
         client = Cli.createWithArguments("--config", directory.resolve("client.yaml"));
     }
 

@@ -16,7 +16,8 @@ import io.kopra.server.config.NodeConfig;
 import io.kopra.server.security.CertificateAuthority;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,12 +43,8 @@ public final class EmbeddedKopra implements AutoCloseable {
     private final KopraClient client;
     private final AtomicReference<@Nullable Throwable> nodeFailure = new AtomicReference<>();
 
-    private EmbeddedKopra(Path directory) throws IOException {
+    private EmbeddedKopra(Path directory, String address) throws IOException {
         this.directory = directory;
-        String address;
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
-            address = "127.0.0.1:" + socket.getLocalPort();
-        }
         CertificateAuthority authority =
                 CertificateAuthority.createAuthority(directory.resolve("certificates"), CERTIFICATE_VALIDITY);
         config = new ClientConfig(
@@ -70,8 +67,11 @@ public final class EmbeddedKopra implements AutoCloseable {
     public static EmbeddedKopra startCluster() throws IOException {
         Path directory = Files.createTempDirectory("kopra-embedded-");
         EmbeddedKopra kopra;
-        try {
-            kopra = new EmbeddedKopra(directory);
+        // A bound socket that does not listen keeps other sockets off its port until the node listens there.
+        try (Socket reservation = new Socket()) {
+            reservation.setReuseAddress(true);
+            reservation.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+            kopra = new EmbeddedKopra(directory, "127.0.0.1:" + reservation.getLocalPort());
         } catch (IOException | RuntimeException exception) {
             deleteDirectory(directory);
             throw exception;

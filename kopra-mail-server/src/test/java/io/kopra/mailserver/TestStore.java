@@ -11,13 +11,12 @@ import io.kopra.client.ClientConfig;
 import io.kopra.client.KopraClient;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.model.NodeSettings;
+import io.kopra.junit.TestPorts;
 import io.kopra.mailstore.launch.MailServerOptions;
 import io.kopra.server.NodeServer;
 import io.kopra.server.config.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,10 +39,7 @@ public final class TestStore {
     private static KopraClient startNode() {
         try {
             Path directory = Files.createTempDirectory("kopra-mail-test-");
-            String address;
-            try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                address = "127.0.0.1:" + socket.getLocalPort();
-            }
+            String address = TestPorts.reserveAddress();
             NodeSettings.Timing defaults = NodeSettings.Timing.DEFAULT;
             NodeServer server = NodeServer.start(NodeConfig.newBuilder("a1", address, directory)
                     .setStorageMemoryBytes(64 << 20)

@@ -1,27 +1,15 @@
 package io.kopra.server;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 
-/** Helpers for tests that use threads and loopback ports. */
+/** Helpers for tests that use threads. */
 public final class Fixtures {
     public static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private Fixtures() {}
-
-    public static String findFreeAddress() {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return "127.0.0.1:" + socket.getLocalPort();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
 
     public static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
         long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();

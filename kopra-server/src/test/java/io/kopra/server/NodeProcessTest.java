@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.gson.JsonParser;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.launch.SiblingProcesses;
 import io.netty.buffer.ByteBufUtil;
@@ -45,7 +46,7 @@ class NodeProcessTest {
     @BeforeEach
     void startProcess(@TempDir Path directory) throws Exception {
         Path configFile = directory.resolve("node.yaml");
-        address = Fixtures.findFreeAddress();
+        address = TestPorts.reserveAddress();
         NodeConfig.newBuilder("a1", address, directory.resolve("data"))
                 .setStorageMemoryBytes(16 << 20)
                 .setUsesDirectIo(false)

@@ -30,6 +30,7 @@ import io.kopra.api.proto.Writes;
 import io.kopra.client.config.Channels;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.procedure.MisbehavingProcedure;
 import io.kopra.server.reactor.IoThreads;
@@ -133,7 +134,7 @@ class NodeServerTest {
                         .build(),
                 "belongs to node a1");
         assertStartError(
-                NodeConfig.newBuilder("a1", Fixtures.findFreeAddress(), dataDirectory)
+                NodeConfig.newBuilder("a1", TestPorts.reserveAddress(), dataDirectory)
                         .build(),
                 "belongs to cluster test");
     }
@@ -142,7 +143,7 @@ class NodeServerTest {
     void refusesToTrustLocalClocksOutsideLoopback() {
         assertStartError(
                 NodeConfig.newBuilder("a1", "a1.invalid:7400", directory.resolve("a1"))
-                        .setListenAddress(Fixtures.findFreeAddress())
+                        .setListenAddress(TestPorts.reserveAddress())
                         .setUsesDirectIo(false)
                         .setTrustsLocalClocks(true)
                         .build(),
@@ -218,7 +219,7 @@ class NodeServerTest {
     @Test
     void servesChecksAndEveryMetricOfTheAlertRulesWithoutRowData() throws Exception {
         NodeConfig config = createConfig("a").toBuilder()
-                .setMetricsAddress(Fixtures.findFreeAddress())
+                .setMetricsAddress(TestPorts.reserveAddress())
                 .setProcedureJars(List.of(MisbehavingProcedure.writeJar(directory)))
                 .build();
         List<NodeConfig> configs = List.of(config, createConfig("b"), createConfig("c"));
@@ -265,7 +266,7 @@ class NodeServerTest {
     private NodeConfig createConfig(String site, Duration leaseDuration) throws IOException {
         String name = site + "1";
         Timing defaults = Timing.DEFAULT;
-        return NodeConfig.newBuilder(name, Fixtures.findFreeAddress(), directory.resolve(name))
+        return NodeConfig.newBuilder(name, TestPorts.reserveAddress(), directory.resolve(name))
                 .setTls(authority.issueNodeCertificate(name, List.of("127.0.0.1"), ONE_DAY))
                 .setStorageMemoryBytes(16 << 20)
                 .setDiskReserveBytes(0)

@@ -19,6 +19,7 @@ import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.procedure.ProceduresTest;
 import java.io.IOException;
@@ -100,7 +101,7 @@ class ProcedureTimeoutTest {
 
     @BeforeAll
     static void startNode(@TempDir Path directory) throws Exception {
-        String address = Fixtures.findFreeAddress();
+        String address = TestPorts.reserveAddress();
         Timing defaults = Timing.DEFAULT;
         server = NodeServer.start(NodeConfig.newBuilder("a1", address, directory.resolve("a1"))
                 .setStorageMemoryBytes(16 << 20)

@@ -7,10 +7,9 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.client.AdminClient;
 import io.kopra.client.ClientConfig;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.NodeServer;
 import io.kopra.server.config.NodeConfig;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,10 +23,7 @@ class NodeAddressTest {
 
     @Test
     void commandsRefuseAnAliasOfANewNodeAndNameItsAddress(@TempDir Path directory) throws Exception {
-        int port;
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = socket.getLocalPort();
-        }
+        int port = TestPorts.reservePort();
         String address = "127.0.0.1:" + port;
         String alias = "alias.invalid:" + port;
         NodeConfig nodeConfig = NodeConfig.newBuilder("a1", address, directory.resolve("a1"))

@@ -10,12 +10,11 @@ import io.kopra.client.AdminClient;
 import io.kopra.client.AdminClient.NodeResult;
 import io.kopra.client.ClientConfig;
 import io.kopra.core.membership.ShardMaps;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.NodeServer;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.security.CertificateAuthority;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,7 +39,7 @@ class StatusTreeTest {
     static void startNodes(@TempDir Path directory) throws IOException {
         CertificateAuthority authority = CertificateAuthority.createAuthority(directory.resolve("ca"), VALIDITY);
         for (String name : List.of("a1", "a2", "a3")) {
-            String address = findFreeAddress();
+            String address = TestPorts.reserveAddress();
             SERVERS.add(NodeServer.start(NodeConfig.newBuilder(name, address, directory.resolve(name))
                     .setTls(authority.issueNodeCertificate(name, List.of("127.0.0.1"), VALIDITY))
                     .setStorageMemoryBytes(16 << 20)
@@ -90,7 +89,7 @@ class StatusTreeTest {
     /** Returns the name that each member reports to a client that cannot reach the node at {@code unreachableIndex}. */
     private static List<String> fetchNodeNames(ShardMap shardMap, int unreachableIndex, int minBatchSize)
             throws IOException {
-        Map<String, String> dialAddresses = Map.of(getAddress(unreachableIndex), findFreeAddress());
+        Map<String, String> dialAddresses = Map.of(getAddress(unreachableIndex), TestPorts.reserveAddress());
         try (AdminClient admin =
                 new AdminClient(new ClientConfig("a", config.seeds(), config.tls(), Map.of("a", dialAddresses)))) {
             List<NodeResult<NodeStatus>> results = new StatusTree(admin, TIMEOUT, minBatchSize).fetchStatuses(shardMap);
@@ -108,11 +107,5 @@ class StatusTreeTest {
 
     private static String getAddress(int index) {
         return NODES.get(index).getAddress();
-    }
-
-    private static String findFreeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return "127.0.0.1:" + socket.getLocalPort();
-        }
     }
 }

@@ -13,6 +13,7 @@ import io.kopra.client.ClientConfig;
 import io.kopra.client.KopraClient;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.model.NodeSettings;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.NodeServer;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.security.CertificateAuthority;
@@ -20,8 +21,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,10 +40,7 @@ final class TestCluster implements AutoCloseable {
     private final KopraClient client;
 
     TestCluster(Path directory, String clusterId) throws IOException {
-        String address;
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            address = "127.0.0.1:" + socket.getLocalPort();
-        }
+        String address = TestPorts.reserveAddress();
         CertificateAuthority authority =
                 CertificateAuthority.createAuthority(directory.resolve(clusterId + "-certificates"), VALIDITY);
         NodeSettings.Timing defaults = NodeSettings.Timing.DEFAULT;

@@ -3,6 +3,7 @@ package io.kopra.cli.proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kopra.junit.TestPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -32,9 +33,7 @@ class WanProxyTest {
     @BeforeEach
     void startProxy() throws IOException {
         server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
-        try (ServerSocket freePort = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            route = new ProxyConfig.Route(freePort.getLocalPort(), "a", "b", server.getLocalPort());
-        }
+        route = new ProxyConfig.Route(TestPorts.reservePort(), "a", "b", server.getLocalPort());
         setLinks(false, false, 0);
     }
 

@@ -16,9 +16,8 @@ import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.ExitStatus;
 import io.kopra.cli.framework.Terminal;
 import io.kopra.client.KopraClient;
+import io.kopra.junit.TestPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,7 +48,7 @@ class BenchStoreTest {
     @Tag("multi-process")
     @Timeout(300)
     void measuresBothPhasesAndThenDetectsAWrongBodyInTheReusedDirectory() throws Exception {
-        int port = findFreePort();
+        int port = TestPorts.reservePort();
         CommandResult success = runCommand("--port=" + port, "--erasure-windows=1");
         assertThat(success.exitStatus()).as(success.text()).isEqualTo(ExitStatus.SUCCESS);
         JsonObject result = success.json();
@@ -76,7 +75,8 @@ class BenchStoreTest {
     void refusesADirectoryWithOtherFiles() throws IOException {
         Files.writeString(directory.resolve("notes.txt"), "unrelated");
 
-        assertThatThrownBy(() -> runCommand("--port=" + findFreePort())).hasMessageContaining("is not empty");
+        assertThatThrownBy(() -> runCommand("--port=" + TestPorts.reservePort()))
+                .hasMessageContaining("is not empty");
         assertThat(directory.toFile().list()).containsExactly("notes.txt");
     }
 
@@ -100,12 +100,6 @@ class BenchStoreTest {
                                         ByteString.copyFromUtf8("invalid body")))
                         .requireCommitted();
             }
-        }
-    }
-
-    private static int findFreePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
         }
     }
 

@@ -1,6 +1,5 @@
 package io.kopra.cli.upgrade;
 
-import com.google.common.io.Closer;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.DescribeReplicaRequest;
 import io.kopra.api.proto.Member;
@@ -14,11 +13,10 @@ import io.kopra.client.ClientConfig;
 import io.kopra.client.KopraClient;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.NodeServer;
 import io.kopra.server.config.NodeConfig;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -43,11 +41,8 @@ final class FixtureCluster implements AutoCloseable {
     /** The data directory of site a is {@code directory/a}. */
     FixtureCluster(Path directory) throws IOException {
         this.directory = directory;
-        try (Closer freePorts = Closer.create()) {
-            for (String site : SITES) {
-                ServerSocket socket = freePorts.register(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-                dialAddresses.put(getAddress(site), "127.0.0.1:" + socket.getLocalPort());
-            }
+        for (String site : SITES) {
+            dialAddresses.put(getAddress(site), TestPorts.reserveAddress());
         }
         admin = new AdminClient(createClientConfig("a"));
     }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
 import io.kopra.client.config.Addresses;
-import io.kopra.server.Fixtures;
+import io.kopra.junit.TestPorts;
 import java.net.InetAddress;
 import java.net.Socket;
 import org.junit.jupiter.api.Test;
@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class HttpEndpointTest {
     @Test
     void answersAProbeWhileUnfinishedRequestsHoldEveryConnection() throws Exception {
-        String address = Fixtures.findFreeAddress();
+        String address = TestPorts.reserveAddress();
         int port = Addresses.parseAddress(address).getPort();
         try (var _ = new HttpEndpoint(address, new NodeMonitor(), () -> "");
                 Closer sockets = Closer.create()) {

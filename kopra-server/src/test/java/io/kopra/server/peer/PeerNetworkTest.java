@@ -13,7 +13,7 @@ import io.kopra.api.proto.StreamKind;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.Network;
 import io.kopra.core.proto.Frame;
-import io.kopra.server.Fixtures;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.StubServer;
 import io.kopra.server.TestStream;
 import io.kopra.server.reactor.Priority;
@@ -58,9 +58,9 @@ class PeerNetworkTest {
                 authority.issueNodeCertificate(
                         "node", List.of("peer.invalid", "caller.invalid", "127.0.0.1"), validity),
                 PEER_ADDRESS);
-        String senderAddress = Fixtures.findFreeAddress();
+        String senderAddress = TestPorts.reserveAddress();
         receiver = new StubServer(
-                Fixtures.findFreeAddress(),
+                TestPorts.reserveAddress(),
                 tls::getServerContext,
                 new PeerDialer(PEER_ADDRESS, tls, Map.of(SENDER_ADDRESS, senderAddress)),
                 false);
@@ -242,7 +242,7 @@ class PeerNetworkTest {
         }
         PeerDialer dialer = new PeerDialer(SENDER_ADDRESS, tls, Map.of(PEER_ADDRESS, receiver.address));
 
-        try (StubServer copy = new StubServer(Fixtures.findFreeAddress(), tls::getServerContext, dialer, false)) {
+        try (StubServer copy = new StubServer(TestPorts.reserveAddress(), tls::getServerContext, dialer, false)) {
             for (Lane lane : Lane.values()) {
                 copy.reactor.submitEvent(
                         Priority.LIVE,

@@ -20,6 +20,7 @@ import io.kopra.client.transport.ClientProtocol;
 import io.kopra.client.transport.FrameType;
 import io.kopra.core.environment.Network;
 import io.kopra.core.proto.Frame;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
 import io.kopra.server.TestStream;
@@ -46,7 +47,7 @@ class ClientStreamTest {
 
     @BeforeEach
     void startServer() throws Exception {
-        server = new StubServer(Fixtures.findFreeAddress(), null);
+        server = new StubServer(TestPorts.reserveAddress(), null);
         stream = openStream(StreamKind.STREAM_KIND_CLIENT);
     }
 
@@ -248,7 +249,7 @@ class ClientStreamTest {
         server.shardMap =
                 ShardMap.newBuilder().setClusterId("earlier").setVersion(7).build();
         server.isRunning = false;
-        StubServer other = new StubServer(Fixtures.findFreeAddress(), null);
+        StubServer other = new StubServer(TestPorts.reserveAddress(), null);
         other.shardMap =
                 ShardMap.newBuilder().setClusterId("current").setVersion(1).build();
         Map<String, List<String>> seeds = Map.of("a", List.of(server.address, other.address));

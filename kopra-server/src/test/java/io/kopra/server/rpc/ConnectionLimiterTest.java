@@ -27,6 +27,7 @@ import io.kopra.client.config.Addresses;
 import io.kopra.client.config.TlsFiles;
 import io.kopra.client.transport.ClientProtocol;
 import io.kopra.core.environment.Network;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
 import io.kopra.server.TestStream;
@@ -76,7 +77,7 @@ class ConnectionLimiterTest {
         tls = new NodeTls(authority.issueNodeCertificate("a1", List.of("127.0.0.1"), ONE_DAY), "127.0.0.1:7400");
         clientFiles = authority.issueClientCertificate("client", "", ONE_DAY);
         adminFiles = authority.issueAdminCertificate("admin", ONE_DAY);
-        server = new StubServer(Fixtures.findFreeAddress(), tls::getServerContext, LIMITS);
+        server = new StubServer(TestPorts.reserveAddress(), tls::getServerContext, LIMITS);
         channel = openConnection(clientFiles);
         otherChannel = openConnection(clientFiles);
     }

@@ -37,6 +37,7 @@ import io.kopra.api.proto.WatchRequest;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.proto.Call;
 import io.kopra.junit.KnownBug;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
 import io.kopra.server.reactor.Priority;
@@ -69,7 +70,7 @@ class KopraServiceTest {
 
     @BeforeEach
     void startServer() throws Exception {
-        server = new StubServer(Fixtures.findFreeAddress(), null);
+        server = new StubServer(TestPorts.reserveAddress(), null);
         channel = server.openChannel(null);
         stub = KopraGrpc.newBlockingV2Stub(channel);
         // A blocking stream on a channel that is still connecting starts only when it is read.

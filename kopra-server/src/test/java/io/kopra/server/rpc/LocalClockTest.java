@@ -9,6 +9,7 @@ import io.kopra.client.transport.BootId;
 import io.kopra.core.clock.SenderClock;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.runtime.Intervals;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
 import io.kopra.server.reactor.SystemClock;
@@ -28,7 +29,7 @@ class LocalClockTest {
 
     @Test
     void requestOverLoopbackReachesTheNodeWithoutEvidence() throws Exception {
-        try (StubServer server = new StubServer(Fixtures.findFreeAddress(), null)) {
+        try (StubServer server = new StubServer(TestPorts.reserveAddress(), null)) {
             KopraGrpc.newBlockingV2Stub(server.openChannel(null))
                     .execute(Request.newBuilder()
                             .setGroupId("group")

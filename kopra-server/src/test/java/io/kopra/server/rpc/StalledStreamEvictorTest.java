@@ -15,7 +15,7 @@ import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ResponseBatch;
-import io.kopra.server.Fixtures;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.StubServer;
 import io.kopra.server.reactor.Priority;
 import java.util.ArrayList;
@@ -42,7 +42,7 @@ class StalledStreamEvictorTest {
 
     @BeforeEach
     void startServer() throws Exception {
-        server = new StubServer(Fixtures.findFreeAddress(), null);
+        server = new StubServer(TestPorts.reserveAddress(), null);
         server.callHandler = (call, onResponse) -> {
             Response.Builder response = StubServer.createResponse(call);
             if (call.getRequest().hasWatch()) {

@@ -3,7 +3,7 @@ package io.kopra.server.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.KopraGrpc;
-import io.kopra.server.Fixtures;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.StubServer;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -30,7 +30,7 @@ class UnaryCallShedderTest {
 
     @BeforeEach
     void createShedder() throws Exception {
-        server = new StubServer(Fixtures.findFreeAddress(), null);
+        server = new StubServer(TestPorts.reserveAddress(), null);
         http2 = new Http2ConnectionHandlerBuilder()
                 .server(true)
                 .gracefulShutdownTimeoutMillis(0)

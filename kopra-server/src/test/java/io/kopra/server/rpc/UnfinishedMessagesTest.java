@@ -12,7 +12,7 @@ import io.kopra.api.Mutations;
 import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.WatchRequest;
-import io.kopra.server.Fixtures;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.StubServer;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
@@ -42,7 +42,7 @@ class UnfinishedMessagesTest {
 
     @BeforeEach
     void startServer() throws Exception {
-        server = new StubServer(Fixtures.findFreeAddress(), null);
+        server = new StubServer(TestPorts.reserveAddress(), null);
     }
 
     @AfterEach

@@ -32,6 +32,7 @@ import io.kopra.client.config.TlsFiles;
 import io.kopra.client.transport.ClientProtocol;
 import io.kopra.core.environment.Network;
 import io.kopra.core.proto.Call;
+import io.kopra.junit.TestPorts;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
 import io.kopra.server.TestStream;
@@ -76,7 +77,7 @@ class AccessControlTest {
         authority = CertificateAuthority.createAuthority(directory, ONE_DAY);
         nodeFiles = authority.issueNodeCertificate("a1", List.of("127.0.0.1"), ONE_DAY);
         tls = new NodeTls(nodeFiles, "127.0.0.1:7400");
-        server = new StubServer(Fixtures.findFreeAddress(), tls::getServerContext);
+        server = new StubServer(TestPorts.reserveAddress(), tls::getServerContext);
     }
 
     @AfterEach
@@ -147,7 +148,7 @@ class AccessControlTest {
                 .trustManager(client.ca().toFile())
                 .clientAuth(ClientAuth.REQUIRE)
                 .build();
-        try (StubServer other = new StubServer(Fixtures.findFreeAddress(), () -> clientAsServer)) {
+        try (StubServer other = new StubServer(TestPorts.reserveAddress(), () -> clientAsServer)) {
             assertThat(executeRequest(other.openChannel(tls.getContexts().client())))
                     .isEqualTo(Status.Code.UNAVAILABLE);
             assertThat(openClientStream(other, tls.getContexts().client()).isAccepted())
@@ -159,7 +160,7 @@ class AccessControlTest {
     void refusesAServerWhoseCertificateNamesAnotherHost() throws Exception {
         NodeTls otherTls =
                 new NodeTls(authority.issueNodeCertificate("b1", List.of("db.example"), ONE_DAY), "db.example:7400");
-        try (StubServer other = new StubServer(Fixtures.findFreeAddress(), otherTls::getServerContext)) {
+        try (StubServer other = new StubServer(TestPorts.reserveAddress(), otherTls::getServerContext)) {
             assertThat(executeRequest(other.openChannel(tls.getContexts().client())))
                     .isEqualTo(Status.Code.UNAVAILABLE);
             assertThat(openClientStream(other, tls.getContexts().client()).isAccepted())

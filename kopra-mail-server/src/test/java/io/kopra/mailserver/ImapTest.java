@@ -349,6 +349,54 @@ class ImapTest extends ServerFixture {
     }
 
     @Test
+    void describesTheStructureOfMalformedMessages() throws IOException {
+        TestClient client = selectInbox(server, ALICE);
+        String multipart = "Content-Type: multipart/mixed; boundary=%dx\r\n\r\n";
+        client.appendMessage("INBOX", multipart.formatted(0) + "no part\r\n");
+        for (int depth : List.of(3, 100, 5_000)) {
+            StringBuilder message = new StringBuilder();
+            IntStream.range(0, depth).forEach(level -> message.append((multipart + "--%1$dx\r\n").formatted(level)));
+            client.appendMessage("INBOX", message + "\r\ninvoice\r\n");
+        }
+        client.appendMessage("INBOX", "Content-Type: message/rfc822\r\n\r\n".repeat(5_000) + "\r\ninvoice\r\n");
+
+        assertThat(client.requireOk("FETCH 1 BODY"))
+                .containsPattern("BODY \\(\\(\"TEXT\" \"PLAIN\" .* 0 0\\) ?\"MIXED\"\\)");
+        assertThat(client.requireOk("FETCH 2 BODY")).contains("BODY ((((\"TEXT\" \"PLAIN\"");
+        assertThat(client.requireOk("FETCH 3 BODY"))
+                .contains("BODY " + "(".repeat(52) + "\"APPLICATION\" \"OCTET-STREAM\"");
+        assertThat(client.requireOk("FETCH 1:* (ENVELOPE BODYSTRUCTURE BODY.PEEK[])"))
+                .contains("* 4 FETCH", "* 5 FETCH");
+    }
+
+    @Test
+    void refusesAMalformedOwnerAndKeepsTheSession() throws IOException {
+        deliverMessages("a");
+        for (String owner : List.of("a@b@c", "a@", "x".repeat(300))) {
+            for (String command : List.of(
+                    "SELECT %s",
+                    "STATUS %s (MESSAGES)",
+                    "APPEND %s {1+}\r\nx",
+                    "CREATE %s",
+                    "DELETE %s",
+                    "RENAME %s Other",
+                    "RENAME INBOX %s",
+                    "COPY 1 %s",
+                    "MOVE 1 %s",
+                    "GETACL %s",
+                    "GETQUOTAROOT %s",
+                    "GETMETADATA %s (/shared/comment)",
+                    "SUBSCRIBE %s")) {
+                try (TestClient client = selectInbox(server, ALICE)) {
+                    String line = command.formatted("\"#user." + owner + ".INBOX\"");
+                    assertThat(client.runImap(line)).as(line).containsPattern("(?m)^t NO");
+                    client.requireOk("NOOP");
+                }
+            }
+        }
+    }
+
+    @Test
     void otherUsersHaveOnlyTheRightsOfTheAcl() throws IOException {
         deliverMessages("a");
         TestClient alice = selectInbox(server, ALICE);

@@ -107,6 +107,12 @@ final class CommandExecutor {
                     request.getTag(), request.getCommand(), HumanReadableText.INVALID_MESSAGESET);
         } catch (DeniedAccessOnSharedMailboxException _) {
             return Responses.createNo(request.getTag(), "NONEXISTENT", "The namespace does not exist");
+        } catch (IllegalArgumentException exception) {
+            // James throws this for a malformed owner in a folder name. NO would be wrong after a commit.
+            if (context.getOwnAccount().group().hasCommitted()) {
+                throw exception;
+            }
+            return Responses.createNo(request.getTag(), "CANNOT", "A folder name or another argument is malformed");
         } catch (KopraException exception) {
             return Refusal.FOLDER_CHANGED.isCauseOf(exception)
                     ? Responses.createBye(exception.getError().getMessage())

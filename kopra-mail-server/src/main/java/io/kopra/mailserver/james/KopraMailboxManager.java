@@ -24,11 +24,14 @@ import org.apache.james.mailbox.SessionProvider;
 import org.apache.james.mailbox.acl.UnionMailboxACLResolver;
 import org.apache.james.mailbox.exception.MailboxException;
 import org.apache.james.mailbox.model.Content;
+import org.apache.james.mailbox.model.FetchGroup;
 import org.apache.james.mailbox.model.Mailbox;
 import org.apache.james.mailbox.model.MailboxConstants;
 import org.apache.james.mailbox.model.MailboxPath;
 import org.apache.james.mailbox.model.MessageId;
 import org.apache.james.mailbox.model.MessageMetaData;
+import org.apache.james.mailbox.model.MessageRange;
+import org.apache.james.mailbox.model.MessageResult;
 import org.apache.james.mailbox.model.ThreadId;
 import org.apache.james.mailbox.model.UidValidity;
 import org.apache.james.mailbox.store.MailboxManagerConfiguration;
@@ -46,6 +49,8 @@ import org.apache.james.mailbox.store.mail.model.MailboxMessage;
 import org.apache.james.mailbox.store.mail.model.impl.MessageParserImpl;
 import org.apache.james.mailbox.store.quota.QuotaComponents;
 import org.apache.james.mime4j.message.HeaderImpl;
+import org.reactivestreams.Publisher;
+import reactor.core.publisher.Flux;
 import reactor.core.publisher.Mono;
 
 /** James's mailbox logic on the accounts of one connection. */
@@ -178,6 +183,13 @@ public final class KopraMailboxManager extends StoreMailboxManager {
                 Flags flags = super.getPermanentFlags(session);
                 flags.add(Flags.Flag.USER);
                 return flags;
+            }
+
+            @Override
+            public Publisher<MessageResult> getMessagesReactive(
+                    MessageRange range, FetchGroup fetchGroup, MailboxSession session) {
+                return Flux.from(super.getMessagesReactive(range, fetchGroup, session))
+                        .map(MimeStructures::correctMessage);
             }
         };
     }

@@ -1,0 +1,86 @@
+package io.kopra.mailserver.james;
+
+import com.google.common.collect.Iterators;
+import com.google.common.reflect.Reflection;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.apache.james.mailbox.exception.MailboxException;
+import org.apache.james.mailbox.model.MessageResult;
+import org.apache.james.mailbox.model.MimeDescriptor;
+import org.apache.james.mailbox.store.MimeDescriptorImpl;
+import org.apache.james.mime4j.MimeException;
+
+/** Gives every message a BODYSTRUCTURE that follows RFC 3501's grammar, so that no sender can break a folder's FETCH. */
+final class MimeStructures {
+    /** James's encoder and mail programs are recursive. A deeper part is described as {@link #OPAQUE_PART}. */
+    private static final int MAX_DEPTH = 50;
+
+    private static final MimeDescriptor EMPTY_PART = parseEmptyPart("text/plain");
+    private static final MimeDescriptor OPAQUE_PART = parseEmptyPart("application/octet-stream");
+
+    private MimeStructures() {}
+
+    static MessageResult correctMessage(MessageResult message) {
+        return overrideMethods(
+                MessageResult.class, message, Map.of("getMimeDescriptor", () -> parseStructure(message)));
+    }
+
+    private static MimeDescriptor parseStructure(MessageResult message) throws MailboxException, IOException {
+        try {
+            return correctPart(message.getMimeDescriptor(), 0);
+        } catch (StackOverflowError _) {
+            // James's parser is recursive, and has no limit of depth.
+            return overrideMethods(MimeDescriptor.class, OPAQUE_PART, Map.of("getBodyOctets", message.getBody()::size));
+        }
+    }
+
+    private static MimeDescriptor correctPart(MimeDescriptor part, int depth) {
+        if (depth > MAX_DEPTH) {
+            return overrideMethods(MimeDescriptor.class, OPAQUE_PART, Map.of("getBodyOctets", part::getBodyOctets));
+        }
+        MimeDescriptor embeddedMessage = part.embeddedMessage();
+        if (embeddedMessage != null) {
+            return overrideMethods(
+                    MimeDescriptor.class,
+                    part,
+                    Map.of("embeddedMessage", () -> correctPart(embeddedMessage, depth + 1)));
+        }
+        if (!"multipart".equalsIgnoreCase(part.getMimeType())) {
+            return part;
+        }
+        // The grammar requires at least one part.
+        return overrideMethods(
+                MimeDescriptor.class,
+                part,
+                Map.of(
+                        "parts",
+                        () -> part.parts().hasNext()
+                                ? Iterators.transform(part.parts(), child -> correctPart(child, depth + 1))
+                                : Iterators.singletonIterator(EMPTY_PART)));
+    }
+
+    /** Returns a view of {@code delegate} whose methods named in {@code resultsByMethodName} return those results. */
+    private static <T> T overrideMethods(Class<T> type, T delegate, Map<String, Callable<?>> resultsByMethodName) {
+        return Reflection.newProxy(type, (_, method, arguments) -> {
+            Callable<?> result = resultsByMethodName.get(method.getName());
+            try {
+                return result == null ? method.invoke(delegate, arguments) : result.call();
+            } catch (InvocationTargetException exception) {
+                throw exception.getTargetException();
+            }
+        });
+    }
+
+    private static MimeDescriptor parseEmptyPart(String contentType) {
+        byte[] header = ("Content-Type: " + contentType + "\r\n\r\n").getBytes(StandardCharsets.US_ASCII);
+        try {
+            return MimeDescriptorImpl.build(new ByteArrayInputStream(header));
+        } catch (IOException | MimeException exception) {
+            throw new IllegalStateException("Cannot parse an empty part of type " + contentType, exception);
+        }
+    }
+}

@@ -83,6 +83,11 @@ public final class Peer {
         return isResponsive && hasSentHeartbeat;
     }
 
+    /** Returns whether the peer runs, also if it ignores this node's frames. */
+    public boolean isSendingHeartbeats() {
+        return hasSentHeartbeat && !isDisconnected;
+    }
+
     /** Returns whether no frame has arrived from the peer for the suspicion time. */
     public boolean isDisconnected() {
         return isDisconnected;

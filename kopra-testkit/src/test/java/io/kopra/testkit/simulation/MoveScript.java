@@ -1,6 +1,7 @@
 package io.kopra.testkit.simulation;
 
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.E;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
@@ -36,10 +37,14 @@ record MoveScript(ScriptedCluster script) {
 
     /** Retries as the command line does, because the controller's own changes compete with this one. */
     void commitChange(MembershipChange.Builder change) {
-        for (int attempt = 0; script.changeMembership(E, change) != null; attempt++) {
+        for (int attempt = 0; script.changeMembership(getOperatorSite(), change) != null; attempt++) {
             assertThat(attempt).isLessThan(10);
             script.runFor(LEASE_NANOS / 2);
         }
+    }
+
+    private int getOperatorSite() {
+        return getLatestMap().getSitesCount() > E ? E : B;
     }
 
     /** Wipes the disk of {@code site}, and waits until its next member votes. */

@@ -50,8 +50,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The groups in one key range of a shard: compares this node's replicas with the sources' headers. */
 final class CopyPage {
-    /** One source's page. Only a voter's headers show what its site holds; a former voter's do not. */
-    record Listing(Member source, boolean isVoter, HeaderPage page) {}
+    /**
+     * One source's page. Only a voter's headers show what its site holds; a former voter's do not.
+     *
+     * @param isRetained the source is a retained former voter, which a resync uses only for rows that no voter has
+     */
+    record Listing(Member source, boolean isVoter, boolean isRetained, HeaderPage page) {}
 
     /** The groups to pull from one source. */
     record Pull(Member source, List<PulledGroup> groups) {}
@@ -59,6 +63,8 @@ final class CopyPage {
     private static final class Group {
         /** In the order of the listings. A source that lacks the group has the default header. */
         final GroupHeader[] headers;
+        /** By index, the headers of retained sources. They are not in {@code headers} unless the group's rows are lost. */
+        final Map<Integer, GroupHeader> retainedHeaders = new HashMap<>();
 
         @Nullable
         Replica replica;
@@ -182,6 +188,7 @@ final class CopyPage {
     private final ReplicaLog replicaLog;
     private final List<Listing> listings;
     private final Map<String, Group> groups = new LinkedHashMap<>();
+    private final Map<String, Long> earlierStablePositions;
     private final int shard;
     private ByteString nextKey;
 
@@ -205,6 +212,7 @@ final class CopyPage {
         replicas = context.replicas();
         replicaLog = context.replicaLog();
         this.listings = listings;
+        this.earlierStablePositions = earlierStablePositions;
         this.shard = shard;
         Comparator<ByteString> keyOrder = ByteString.unsignedLexicographicalComparator();
         nextKey = listings.stream()
@@ -216,18 +224,26 @@ final class CopyPage {
             for (ListedHeader listed : listings.get(index).page().getHeadersList()) {
                 String groupId = listed.getGroupId();
                 if (nextKey.isEmpty() || keyOrder.compare(StoreKeys.createGroupKey(shard, groupId), nextKey) < 0) {
-                    groups.computeIfAbsent(groupId, _ -> new Group(listings.size())).headers[index] =
-                            listed.getHeader();
+                    Group group = groups.computeIfAbsent(groupId, _ -> new Group(listings.size()));
+                    if (listings.get(index).isRetained()) {
+                        group.retainedHeaders.put(index, listed.getHeader());
+                    } else {
+                        group.headers[index] = listed.getHeader();
+                    }
                 }
             }
         }
         groups.forEach((groupId, group) -> {
-            Long stablePosition = earlierStablePositions.get(groupId);
-            group.isLost = stablePosition != null && group.findRows(stablePosition) == NO_SOURCE;
+            group.isLost = lacksStableRows(groupId, group);
             // A join must not finish without rows that exist: it releases the former voter, which may have the last
             // copy.
             group.isFallback = group.isLost;
         });
+    }
+
+    private boolean lacksStableRows(String groupId, Group group) {
+        Long stablePosition = earlierStablePositions.get(groupId);
+        return stablePosition != null && group.findRows(stablePosition) == NO_SOURCE;
     }
 
     static boolean isLogHigher(GroupHeader header, LogId logEnd) {
@@ -328,6 +344,10 @@ final class CopyPage {
                 Group group = Objects.requireNonNull(groups.get(replica.getGroupId()));
                 replica.addPin();
                 group.replica = replica;
+                if (group.isLost && lacksRows(group)) {
+                    group.retainedHeaders.forEach((index, header) -> group.headers[index] = header);
+                    group.isLost = lacksStableRows(replica.getGroupId(), group);
+                }
                 if (replica.checksForks()) {
                     discardOtherHistory(group);
                     group.ignoreOtherHistories();
@@ -432,13 +452,20 @@ final class CopyPage {
     }
 
     /**
-     * Returns whether a resync that is not forced leaves the group's rows to its unfinished backfill. A retained former voter is
-     * not listed, and may have the last copy. This replica has no rows that a skip could discard.
+     * Returns whether a resync leaves the group's rows to its unfinished backfill, because a retained former voter that is not
+     * listed may have the last copy. This replica has no rows that a skip could discard. A forced node asks that member first,
+     * since a map gives up the peers that it has skipped only after its backfill.
      */
     private boolean mayBackfillFromFormerVoter(Group group) {
-        return !acceptsLostRows
+        return keepsLastRows
+                && (!acceptsLostRows || !earlierStablePositions.isEmpty())
                 && group.getReplica().isBackfilling()
-                && topology.getShardMap().getShards(shard).getRetainedMemberIdsCount() > 0;
+                && topology.getShardMap().getShards(shard).getRetainedMemberIdsList().stream()
+                        .anyMatch(memberId -> !acceptsLostRows || !isListed(memberId));
+    }
+
+    private boolean isListed(int memberId) {
+        return listings.stream().anyMatch(listing -> listing.source().getMemberId() == memberId);
     }
 
     /** Returns whether this node has the whole remaining log of a lost group, and must now take old rows or none. */

@@ -204,7 +204,9 @@ public final class CopySource {
         return (request.hasResyncScope() || (isJoinCurrent && topology.isDiskVerified()))
                 && shard.getEpoch() >= request.getMinEpoch()
                 && cleaner.isUsable(request.getShard())
-                && ShardRecords.streamCopySourceIds(shard).anyMatch(memberId -> memberId == topology.getMemberId());
+                && (ShardRecords.streamCopySourceIds(shard).anyMatch(memberId -> memberId == topology.getMemberId())
+                        || (request.hasResyncScope()
+                                && shard.getRetainedMemberIdsList().contains(topology.getMemberId())));
     }
 
     private Shard getShard(CopyRequest request) {

@@ -1,5 +1,6 @@
 package io.kopra.core.membership.copy;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
@@ -38,6 +39,9 @@ final class ShardCopy {
     /** A page that needs more pulls was listed too long ago, or a source cannot give what its header showed. */
     private static final int MAX_PULLS_PER_PAGE = 12;
 
+    /** A retained former voter may be down for good. It may also be starting, or storing its headers. */
+    private static final int RETAINED_TIMEOUT_LEASES = 5;
+
     private final NodeRuntime runtime;
     private final Topology topology;
     private final CopyContext context;
@@ -56,11 +60,12 @@ final class ShardCopy {
 
     /** The shard's epoch when the page was started, if the shard was in a recovery; otherwise 0. */
     private long recoveryEpoch;
-    /** In a recovery, the stable positions in an earlier listing of this page that did not yield all rows. */
+    /** In a recovery or a resync, the stable positions in an earlier listing of this page that did not yield all rows. */
     private Map<String, Long> earlierStablePositions = Map.of();
 
     private ByteString startKey;
     private long requestId;
+    private long pageStartNanos;
     private long sentNanos;
     private long maxLeaseNanos;
 
@@ -131,6 +136,7 @@ final class ShardCopy {
         listingsByMemberId.clear();
         completeSites = 0;
         pullCount = 0;
+        pageStartNanos = runtime.getNowNanos();
         requestListings();
         comparePageIfListed(false);
     }
@@ -155,7 +161,7 @@ final class ShardCopy {
     private void requestListings() {
         sentNanos = runtime.getNowNanos();
         ShardLearner learner = copier.findLearner(shard);
-        for (int memberId : listUnansweredSources()) {
+        for (int memberId : Iterables.concat(listUnansweredSources(), listUnansweredRetainedIds())) {
             CopyRequest.Builder request = createRequest(memberId);
             ListHeaders.Builder list =
                     request.getListHeadersBuilder().setStartKey(startKey).setLimit(copier.getPageGroupCount());
@@ -177,6 +183,16 @@ final class ShardCopy {
                 .toList();
     }
 
+    /** A resync asks the retained former voters in the listing that decides whether rows are lost. They count in no majority. */
+    private List<Integer> listUnansweredRetainedIds() {
+        if (resync == null || earlierStablePositions.isEmpty()) {
+            return List.of();
+        }
+        return getRecord().getRetainedMemberIdsList().stream()
+                .filter(memberId -> memberId != topology.getMemberId() && !listingsByMemberId.containsKey(memberId))
+                .toList();
+    }
+
     void handleReply(Member source, CopyReply reply) {
         if (reply.getRequestId() != requestId) {
             return;
@@ -184,12 +200,14 @@ final class ShardCopy {
         if (reply.hasHeaderPage() && page == null) {
             boolean isVoter = ShardRecords.getVoterId(getRecord(), source.getSite()) == source.getMemberId();
             boolean isSource = ShardRecords.getSourceId(getRecord(), source.getSite()) == source.getMemberId();
-            if (reply.getHeaderPage().getIsDiskVerified() && (recoveryEpoch == 0 || isSource)) {
+            boolean isRetained = resync != null && !isSource;
+            if (reply.getHeaderPage().getIsDiskVerified() && !isRetained && (recoveryEpoch == 0 || isSource)) {
                 completeSites |= SiteSets.of(source.getSite());
             }
             // Thousands of listings may wait for a silent source, and the terms may be far larger than the headers.
             HeaderPage headers = reply.getHeaderPage().toBuilder().clearTerms().build();
-            listingsByMemberId.putIfAbsent(source.getMemberId(), new CopyPage.Listing(source, isVoter, headers));
+            listingsByMemberId.putIfAbsent(
+                    source.getMemberId(), new CopyPage.Listing(source, isVoter, isRetained, headers));
             maxLeaseNanos = Math.max(maxLeaseNanos, reply.getHeaderPage().getMaxLeaseNanos());
             context.localVoter().terms().mergeTerms(reply.getHeaderPage().getTerms());
             comparePageIfListed(false);
@@ -215,6 +233,11 @@ final class ShardCopy {
         if (isOverdue) {
             unansweredIds.forEach(copier::recordSilentSource);
         } else if (!unansweredIds.stream().allMatch(copier::isSilentSource)) {
+            return;
+        }
+        if (!listUnansweredRetainedIds().isEmpty()
+                && runtime.getNowNanos() - pageStartNanos
+                        < RETAINED_TIMEOUT_LEASES * runtime.intervals().leaseNanos()) {
             return;
         }
         List<CopyPage.Listing> listings = listingsByMemberId.values().stream()
@@ -271,7 +294,8 @@ final class ShardCopy {
         if (resync != null) {
             return unansweredIds.isEmpty()
                     && !getRecord().getIsRecovering()
-                    && listingsByMemberId.size() + 1 >= ShardRecords.getMajority(getRecord());
+                    && ShardRecords.countSources(getRecord(), listingsByMemberId::containsKey) + 1
+                            >= ShardRecords.getMajority(getRecord());
         }
         int ownId = topology.getMemberId();
         return recoveryEpoch != 0

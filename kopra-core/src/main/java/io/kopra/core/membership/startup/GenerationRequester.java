@@ -4,6 +4,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.Messenger;
+import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.Lane;
@@ -97,6 +98,13 @@ public final class GenerationRequester {
                         "The forced start is withdrawn: members %s are empty, so no majority can give up members %s"
                                 .formatted(emptyIds, skippedIds));
             }
+            if (skippedIds.stream().allMatch(this::hasReturned)
+                    && lacksIntactMajorityWithout(skippedIds)
+                    && lacksIntactMajorityWithout(List.of(ownId))) {
+                throw new RestartException(
+                        "The forced start is withdrawn: members %s have returned, and no map can give up either side during a backfill"
+                                .formatted(skippedIds));
+            }
             // The skipped members may have used any generation that was drawn before a map gives them up.
             token += 2;
             requireGeneration(true);
@@ -128,13 +136,31 @@ public final class GenerationRequester {
     }
 
     private boolean lacksMajorityWithout(List<Integer> skippedIds) {
-        return topology.getShardMap().getShardsList().stream()
-                .filter(shard -> !shard.getIsRecovering()
-                        && ShardRecords.isStoredBy(shard, topology.getSite(), topology.getMemberId())
-                        && ShardRecords.countSources(shard, skippedIds::contains) > 0)
+        return streamSharedShards(skippedIds)
                 .anyMatch(shard ->
                         ShardRecords.countSources(shard, id -> !skippedIds.contains(id) && !emptyIds.contains(id))
                                 < ShardRecords.getMajority(shard));
+    }
+
+    /** The backfill may need this node's rows, which it serves to no peer until a map has given up one side. */
+    private boolean lacksIntactMajorityWithout(List<Integer> memberIds) {
+        return streamSharedShards(memberIds)
+                .anyMatch(shard -> shard.getBackfillsCount() > 0
+                        && ShardRecords.countIntactSources(shard, id -> !memberIds.contains(id))
+                                < ShardRecords.getMajority(shard));
+    }
+
+    /** Returns this node's shards in which one of {@code memberIds} is a source, without those in a recovery. */
+    private Stream<Shard> streamSharedShards(List<Integer> memberIds) {
+        return topology.getShardMap().getShardsList().stream()
+                .filter(shard -> !shard.getIsRecovering()
+                        && ShardRecords.isStoredBy(shard, topology.getSite(), topology.getMemberId())
+                        && ShardRecords.countSources(shard, memberIds::contains) > 0);
+    }
+
+    private boolean hasReturned(int memberId) {
+        Peer peer = topology.findPeer(memberId);
+        return peer != null && peer.isSendingHeartbeats();
     }
 
     private void repeatResync() {

@@ -134,17 +134,27 @@ with "Change reset tokens at select-map, ..." applied directly to 830ac85a. The 
 reader's old lease request afterwards. The reply names the erased run, so the restarted reader drops it. The checker forgave this only if the grantor had synced before the reader's stop. It now also
 forgives an accept that the reader has synced itself, and the seed ends with no violation. |
 
-### Seeds that are not traced
+### Five seeds of 32,000
 
-With default settings, one of the 12,000 seeds from 41,000,000 failed on e278982d, and four of the 20,000 from 42,000,000 on ab40d8fd. Each may be the product's fault or the checker's.
+With default settings, one of the 12,000 seeds from 41,000,000 failed on e278982d, and four of the 20,000 from 42,000,000 on ab40d8fd.
+Both `lost commit` seeds were first blamed on the restored disks. In both, the cause was the copy of a learner.
 
-| Seed | Violation | Faults |
-|---|---|---|
-| 42008717 | `lost commit`: g1 continues from position 0, and had to keep 39 | `SHARD_ROLLBACK` of all three voters, then `INTERRUPTED_RECOVERY` |
-| 42015306 | `lost commit`: g2 continues from position 2, and had to keep 5 | `SHARD_ROLLBACK` of all five voters |
-| 42011605 | `false data loss`: a forced map omits the intact a2 | `MAJORITY_LOSS`, `FORCED_START` |
-| 42003334 | `membership convergence`: a move of c1's shard never ends | |
-| 41000481 | `progress`: a commit gets `NO_MAJORITY` after the faults | |
+| Seed | Violation | Cause | Fix, and the scenario that fails without it |
+|---|---|---|---|
+| 42015306 | `lost commit` | All voters were rolled back. A learner is no peer of theirs, so no start-up check compared them with its copy. Its cutover started 0.4 s before the new generation, which would have deleted that copy. Its longer log then won the fork against the later commits | A copy stays a learner's until the join has copied it. A source that awaits a generation says so in its listing, and the joiner starts again without the copy. `cutoverAfterARollbackDiscardsTheLearnersCopy` |
+| 42008717 | `lost commit` | A joiner had a group's last rows in a recovery, at a site that the lost entries had demoted. It dropped them as any witness does, and the group came back empty | It keeps them, decides like a full site, and is promoted in the recovered state. `joinerOfADemotedSiteKeepsTheLastRows` |
+| 42011605 | `false data loss` | The checker. A forced start had given the node up, in a branch of the map with a lower version than the node's own. The checker looked only at the highest version, and at maps from before a loss | It looks at every branch, once a loss of maps is permitted |
+| 42011605, with that change | `membership convergence` | `select-map` left a node with no shard, while it waited for leases from before a reset token. Only peers confirm a countdown, so the shard stayed blocked there, and its learner fetched no rows | A node with no peer ends the wait. `nodeThatLostItsShardsWithAnUnconfirmedResetLearnsThemAgain` |
+| 42003334 | `membership convergence` | See [moves](moves.md) | |
+
+Each of the first three seeds passes with these changes alone.
+
+| Option for 42015306, by reasoning | Why not |
+|---|---|
+| The controller starts no cutover while a voter awaits a generation | Its reports can be from before the rollback |
+| A learner records its sources' progress, as a peer does | It would report the rollback after the voters have committed again, and all of them would set those commits aside |
+| The joiner waits for the generation | The system shard may need that joiner to commit it |
+| The joiner resets each replica that is ahead of the listings | The feed delivers true entries after a listing, and no source lists a group that only the lost history has |
 
 ### Rows that only a former voter has
 

@@ -297,8 +297,12 @@ public final class LeaseGrantor {
         confirmResetsIfSafe();
     }
 
+    /** A node with no shard has no peer whose clock could end a countdown. It waits for a lease before it votes again. */
     private void confirmResetsIfSafe() {
-        grantsBeforeReset.values().removeIf(grant -> grant.measureLeftNanos() == 0);
+        grantsBeforeReset
+                .values()
+                .removeIf(grant ->
+                        grant.measureLeftNanos() == 0 || topology.getPeers().isEmpty());
         if (grantsBeforeReset.isEmpty()) {
             topology.getGenerationGate().confirmResets();
         }

@@ -1,6 +1,9 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.api.Shards;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupRecord;
@@ -11,6 +14,7 @@ import io.kopra.core.wire.RecordCodec;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
 import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.MembershipHistory;
 import io.kopra.testkit.simulation.cluster.NoticeExpander;
 import io.kopra.testkit.simulation.cluster.Scheduler;
 import io.kopra.testkit.simulation.cluster.SimulatedCluster;
@@ -18,7 +22,7 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
-/** Prints the faults of a run, and everything about one group. The group id {@code *} adds all other traffic. */
+/** Prints the faults of a run, and everything about one group and its shard's record. The group id {@code *} adds all other traffic. */
 final class Trace implements ClusterObserver {
     private static final String ALL_TRAFFIC = "*";
     private static final Pattern BALLOT =
@@ -71,6 +75,10 @@ final class Trace implements ClusterObserver {
 
     @Override
     public void onBatchDurable(Machine machine, long sequence, WalBatch records) {
+        for (ShardMap shardMap : MembershipHistory.listSavedMaps(records)) {
+            Shard shard = shardMap.getShards(Shards.computeShard(groupId, shardMap.getShardsCount()));
+            onNotice("%s saves map %d: %s".formatted(machine, shardMap.getVersion(), formatMessage(shard)));
+        }
         for (GroupRecord record : RecordCodec.readRecords(records)) {
             printMessage(record.getGroupId(), "%s syncs batch %d".formatted(machine, sequence), record);
         }

@@ -17,6 +17,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.ListedHeader;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.wire.Accept;
@@ -331,6 +332,35 @@ class LearnerScenarioTest {
         moves.auditCluster();
         assertThat(script.readCount(GROUP_ID, C)).isOne();
         assertThat(learner.sumCounters()).containsEntry("installed_snapshots", 2L);
+    }
+
+    @Test
+    void nodeThatLostItsShardsWithAnUnconfirmedResetLearnsThemAgain() {
+        Machine successor = script.cluster.addMachine(C);
+        moves.commitChange(MembershipChange.newBuilder().setAdd(successor.createMember()));
+        script.awaitSettledMembers();
+        Runnable deliverProbes = script.addRule(transmission -> {
+            if (transmission.getReceiver().equals(script.getMachine(C))) {
+                Frame.Builder frame = transmission.getFrame().toBuilder().clearNodeMessages();
+                transmission.getFrame().getNodeMessagesList().stream()
+                        .filter(message -> !message.hasClockProbeReply())
+                        .forEach(frame::addNodeMessages);
+                transmission.replaceFrame(frame.clearSentNanos().build());
+            }
+        });
+        Runnable restart = script.getMachine(D).getData().wipeDisks();
+        moves.commitChange(MembershipChange.newBuilder().setDeclareRollback(true));
+        restart.run();
+        moves.commitChange(MembershipChange.newBuilder().setDrain("c1"));
+        script.awaitSettledMembers();
+        deliverProbes.run();
+
+        moves.commitChange(
+                MembershipChange.newBuilder().setAdd(script.getMachine(C).createMember()));
+        moves.commitChange(MembershipChange.newBuilder().setDrain(successor.getName()));
+
+        moves.auditCluster();
+        assertThat(moves.isVoter(script.getMachine(C))).isTrue();
     }
 
     @Test

@@ -4,10 +4,12 @@ import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
 import static io.kopra.testkit.simulation.ScriptedCluster.D;
+import static io.kopra.testkit.simulation.ScriptedCluster.E;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.LostMembers;
@@ -18,12 +20,17 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
+import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a recovery or a forced start, a fork is reported only if the remaining members hold two histories. */
 class RecoveryForkScenarioTest {
@@ -140,6 +147,88 @@ class RecoveryForkScenarioTest {
         script.runFor(10 * LEASE_NANOS);
 
         forked.assertLostCommitsAreSaved(groupId);
+    }
+
+    /** The cutover starts after the rollback, and before the new generation. With {@code listsLate}, its listing follows that. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cutoverAfterARollbackDiscardsTheLearnersCopy(boolean listsLate) {
+        ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(2, 2, 2), 1 << 20, 2);
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        MoveScript moves = new MoveScript(script);
+        ForkedCluster forked = new ForkedCluster(script);
+        int shard = 1 - ShardRecords.computeSystemShard(moves.getLatestMap());
+        String groupId = ScriptedCluster.listGroupIds(20).stream()
+                .filter(id -> Shards.computeShard(id, 2) == shard)
+                .findFirst()
+                .orElseThrow();
+        List<Machine> voters = script.cluster.getMachines().stream()
+                .filter(machine -> moves.getLatestMap()
+                        .getShards(shard)
+                        .getMemberIdsList()
+                        .contains(machine.getData().getMemberId()))
+                .toList();
+        forked.commitPlacement(groupId, A, List.of(A, C));
+        Runnable startCutover = moves.holdCutovers();
+        assertThat(script.changeMembership(
+                        A, MembershipChange.newBuilder().setDrain(voters.get(C).getName())))
+                .isNull();
+        script.runFor(10 * LEASE_NANOS);
+        Map<Machine, MachineData.Backup> backups =
+                Maps.toMap(voters, voter -> voter.getData().createBackup());
+        script.commitWrites(A, List.of(groupId), 3);
+        script.runFor(LEASE_NANOS);
+        Runnable deliverRequests = script.addRule(transmission -> {
+            if (transmission.getFrame().getNodeMessagesList().stream().anyMatch(NodeMessage::hasGenerationRequest)) {
+                Frame.Builder frame = transmission.getFrame().toBuilder().clearNodeMessages();
+                transmission.replaceFrame(frame.build());
+            }
+        });
+        Runnable deliverListings =
+                script.dropCopyMessages(sent -> listsLate && sent.request().getJoinEpoch() != 0);
+        backups.forEach(
+                (voter, backup) -> voter.getData().restoreBackup(backup, false).run());
+        script.cluster.getNetwork().resetConnections(voters);
+        startCutover.run();
+        script.runUntil(() -> moves.getLatestMap().getShards(shard).getJoinsCount() > 0);
+        script.runFor(LEASE_NANOS / 2);
+        assertThat(moves.getLatestMap().getShards(shard).getGeneration()).isZero();
+
+        deliverRequests.run();
+        forked.commitWrite(groupId, A);
+        deliverListings.run();
+
+        moves.auditCluster();
+        assertThat(script.readCount(groupId, C)).isOne();
+        assertThat(forked.listReportedCopies()).isEmpty();
+    }
+
+    /** The learner of site C has missed the demotion of its site. It is the first joiner, and so decides that rows are lost. */
+    @Test
+    void joinerOfADemotedSiteKeepsTheLastRows() {
+        ScriptedCluster script = ScriptedCluster.startWithShards(1);
+        MoveScript moves = new MoveScript(script);
+        commitWrite(script, A);
+        Runnable deliverListings =
+                script.dropCopyMessages(sent -> sent.request().getJoinEpoch() != 0);
+        moves.replaceNode(C);
+        script.runUntil(() -> moves.getShard().getJoinsCount() > 0);
+        Runnable deliverEntries = script.dropCopyMessages(sent -> sent.request().hasPullCommits());
+        moves.setFullSites("a", "b", "d");
+        commitWrite(script, A);
+        List.of(C, A, B, D)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        script.runFor(5 * LEASE_NANOS);
+        LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(1, 2, 3, 4));
+        assertThat(script.changeMembership(E, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
+                .isNull();
+
+        deliverListings.run();
+        deliverEntries.run();
+
+        script.awaitSettledMembers();
+        assertGroupContinuesWithoutAFork(new ForkedCluster(script));
     }
 
     /** The system shard has a majority again, but D decides maps alone until C's join has ended. */

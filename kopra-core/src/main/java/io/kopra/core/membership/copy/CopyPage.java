@@ -505,6 +505,14 @@ final class CopyPage {
                         .reduce(replica.getLastPosition(), Math::max);
         GroupState state =
                 HistoryPoints.createRecoveredState(rowsPosition, replica.getState(), position, group.findLatestState());
+        if (isRecovering(replica) && !Placements.isRowSite(state.getPlacement(), topology.getSite())) {
+            // A leader demotes this site again once the full sites have the rows.
+            GroupState.Builder promoted = state.toBuilder();
+            promoted.getPlacementBuilder()
+                    .setPromotedSites(state.getPlacement().getPromotedSites() | SiteSets.of(topology.getSite()))
+                    .setReplicaChangePosition(position);
+            state = promoted.build();
+        }
         replicaLog.logRecord(
                 replica,
                 GroupRecord.newBuilder()
@@ -622,7 +630,23 @@ final class CopyPage {
         Placement placement = group.findLatestState().getPlacement();
         boolean mayBeDemoted = placement.getReplicaChangePosition() > Math.max(1, group.getStablePosition())
                 && SiteSets.contains(topology.getStorageSites(), topology.getSite());
-        return mayBeDemoted || Placements.isRowSite(placement, topology.getSite());
+        return mayBeDemoted || Placements.isRowSite(placement, topology.getSite()) || holdsLastRows(group, placement);
+    }
+
+    /** Returns whether this node joins in a recovery with rows that no source exceeds, and that no row site equals. */
+    private boolean holdsLastRows(Group group, Placement placement) {
+        Replica replica = group.getReplica();
+        long rowsPosition = replica.getCommitPosition();
+        return isRecovering(replica)
+                && topology.isDiskVerified()
+                && replica.hasRows()
+                && rowsPosition > 0
+                && IntStream.range(0, listings.size()).noneMatch(index -> {
+                    GroupHeader header = group.headers[index];
+                    boolean isRowSite = Placements.isRowSite(
+                            placement, listings.get(index).source().getSite());
+                    return !header.getLacksRows() && header.getCommitPosition() >= rowsPosition + (isRowSite ? 0 : 1);
+                });
     }
 
     /** Once nothing is left to pull: returns false if some group still lacks rows, which only a later listing can show. */

@@ -243,6 +243,8 @@ public final class CopySource {
                     CopyReply.Builder reply = createReply(request)
                             .setHeaderPage(page.setMaxLeaseNanos(maxLeaseNanos.getAsLong())
                                     .setIsDiskVerified(isDiskVerified)
+                                    .setAwaitsGeneration(
+                                            topology.getGenerationGate().isGenerationRequired())
                                     .setTerms(terms.getTable()));
                     if (isDurable) {
                         sendReply(joiner.getMemberId(), reply);

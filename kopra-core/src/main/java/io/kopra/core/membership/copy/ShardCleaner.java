@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -129,20 +128,36 @@ public final class ShardCleaner {
     boolean isUsable(int shard) {
         Shard record = topology.getShardMap().getShards(shard);
         Long generation = learnedGenerations.get(shard);
-        return ShardRecords.isLearner(record, topology.getMemberId())
-                ? Objects.equals(generation, ShardRecords.getGeneration(record))
-                : generation == null;
+        return generation == null
+                ? !ShardRecords.isLearner(record, topology.getMemberId())
+                : generation == ShardRecords.getGeneration(record);
     }
 
-    /** A learner starts with no data. Its copy becomes an ordinary one with a join in its generation, or as a source of a recovery. */
+    /** Makes a learner's copy of {@code shard} unusable, and returns whether this node has one. */
+    boolean tryDiscardLearnedCopy(int shard) {
+        if (!learnedGenerations.containsKey(shard)) {
+            return false;
+        }
+        saveLearnedGeneration(
+                shard, ~ShardRecords.getGeneration(topology.getShardMap().getShards(shard)));
+        reviewShards();
+        return true;
+    }
+
+    /** Makes a learner's copy of {@code shard} an ordinary one, after the copy of its join has ended. */
+    void keepLearnedCopy(int shard) {
+        if (learnedGenerations.containsKey(shard)) {
+            saveLearnedGeneration(shard, null);
+        }
+    }
+
+    /** A learner starts with no data. Its copy becomes an ordinary one by {@link #keepLearnedCopy}, or as a source of a recovery. */
     private void updateLearnedGeneration(int shard, Shard record) {
         int memberId = topology.getMemberId();
         Long generation = learnedGenerations.get(shard);
         if (generation != null
                 && (!occupiedShards.get(shard)
-                        || record.getRecoverySourceIdsList().contains(memberId)
-                        || (generation == ShardRecords.getGeneration(record)
-                                && record.getMemberIds(topology.getSite()) == memberId))) {
+                        || record.getRecoverySourceIdsList().contains(memberId))) {
             saveLearnedGeneration(shard, null);
         } else if (generation != null && ShardRecords.getSourceId(record, topology.getSite()) == memberId) {
             throw new InvariantViolationError(

@@ -106,7 +106,9 @@ public final class ShardCopier {
         Shard record = context.getRecord(shard);
         boolean isLearning = ShardRecords.isLearner(record, topology.getMemberId()) && cleaner.isUsable(shard);
         ShardLearner learner = learners.get(shard);
-        if (learner != null && (!learner.hasCurrentGeneration() || (!isLearning && getJoinEpoch(shard) == 0))) {
+        if (!cleaner.isUsable(shard)
+                || (learner != null
+                        && (!learner.hasCurrentGeneration() || (!isLearning && getJoinEpoch(shard) == 0)))) {
             removeLearner(shard);
             removeCopy(shard);
         }
@@ -241,7 +243,12 @@ public final class ShardCopier {
         silentSourceIds.remove(source.getMemberId());
         ShardCopy copy = copies.get(reply.getShard());
         ShardLearner learner = learners.get(reply.getShard());
-        if (reply.hasHeaderPage() && copy != null) {
+        // A learner is no peer of the voters, so their start-up checks have not compared their disks with its copy.
+        if (reply.getHeaderPage().getAwaitsGeneration()
+                && getJoinEpoch(reply.getShard()) != 0
+                && cleaner.tryDiscardLearnedCopy(reply.getShard())) {
+            reviewLearner(reply.getShard());
+        } else if (reply.hasHeaderPage() && copy != null) {
             copy.handleReply(source, reply);
         } else if (reply.hasCommitPage() && learner != null) {
             learner.getFollower().handlePage(reply.getRequestId(), reply.getCommitPage());
@@ -257,6 +264,7 @@ public final class ShardCopier {
     void finishCopy(int shard, long joinEpoch, long maxLeaseNanos) {
         copies.remove(shard);
         removeLearner(shard);
+        cleaner.keepLearnedCopy(shard);
         terms.renewHeldTerms(shard);
         // A member whose shard returns has forgotten its ballots of term 0, and could repeat one. In that term it would
         // also continue only its own rounds, so each group of the former member would need an election.

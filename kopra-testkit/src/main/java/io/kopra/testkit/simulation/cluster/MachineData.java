@@ -272,7 +272,7 @@ public final class MachineData {
         return mayBeEvicted
                 && (member == null
                         || member.getIsAbandoned()
-                        || cluster.getMembership().wasEvictedBeforeLoss(getMemberId())
+                        || cluster.getMembership().wasEvictedInAnyBranch(getMemberId())
                         || !cluster.getMachine(member).equals(machine));
     }
 

@@ -89,11 +89,12 @@ public final class MembershipHistory {
         return !preLossMaps.isEmpty();
     }
 
-    /** Returns whether a map from before a loss has given the member up. Nodes that were not rolled back still have that map. */
-    boolean wasEvictedBeforeLoss(int memberId) {
-        return preLossMaps.stream()
-                .anyMatch(shardMap ->
-                        memberId <= shardMap.getLastMemberId() && ShardRecords.isEvicted(shardMap, memberId));
+    /** Returns whether maps may have branched, and one has given the member up. Any branch may be the one that is kept. */
+    boolean wasEvictedInAnyBranch(int memberId) {
+        return hasPermittedMapLoss()
+                && mapsByVersionAndBranch.values().stream()
+                        .anyMatch(shardMap ->
+                                memberId <= shardMap.getLastMemberId() && ShardRecords.isEvicted(shardMap, memberId));
     }
 
     boolean mayBeLost(ShardMap shardMap) {

@@ -119,3 +119,28 @@ One run each, with no switches; [Performance](../docs/performance.md) has the fi
 - **3 ms may be too long for one member with a socket thread.** At 200,000 a second, 3 to 6% of the writes were late throughout, with iterations of 2 ms, of which the inline jobs are a part.
   An earlier build at 1 ms kept 99% in budget for 8 s on 600,000 groups, with 9.5 cores instead of 8.0. Measure 2 ms there next.
 - `mail-write` cost 151 µs against 127 in the first run. Checkpoints and RocksDB took 52 instead of 41, in a longer run, and the foreground 82 instead of 73, with a shorter interval.
+
+## Back to 2 ms
+
+The floor of late requests had hidden what 3 ms costs. I rotated the interval and the inline threshold every 4 s again, on one million groups, with three or four turns for each cell.
+Cells are the foreground in µs, and the late writes in % as the median second and the mean. "Workers" is a threshold of 0.
+
+| Nodes, rate | Steal | 3 ms | 2 ms | 2 ms, workers | 1.5 ms | 1 ms |
+|---|---|---|---|---|---|---|
+| One member, 180,000 | 0 | 27.3; 3.0; 3.2 | 30.1; 1.4; 1.9 | 34.6; 0.5; 1.1 | | 36.5; 0.4; 0.5 |
+| One member, 234,000 | 0 | 26.4; 9.8; 20 | 27.5; 1.3; 2.0 | 30.5; 1.7; 1.5 | | 32.9; 0.8; 1.1 |
+| One member without a socket thread, 150,000 | 1.4 | 32.7; 24; 23 | 38.9; 5.6; 10 | | | |
+| Two members, 220,000 | 0.8 | 33.9; 3.7; 5.5 | 37.9; 7.6; 11 | 46.8; 7.9; 8.0 | | 48.3; 4.5; 5.6 |
+| Two members, 286,000 | 0.8 | 32.0; 3.8; 5.2 | 37.0; 7.5; 12 | 38.0; 5.3; 9.0 | | 40.5; 8.7; 11 |
+| Two-core nodes, 90,000 | 0 | 31.7; 1.5; 2.0 | 38.3; 1.4; 1.8 | | 41.6; 1.5; 1.6 | |
+| Two-core nodes, 120,000 | 0 | A thread is missing; 0.8; 2.3 | 30.9; 0.6; 0.7 | | 31.3; 0.6; 0.8 | |
+| Two-core nodes on another host, 125,000 | 0.1 | 31.7; 14; 19 | 32.8; 4.7; 14 | | | |
+| The same, 150,000 | 0.1 | 32.4; 73; 59 | 31.9; 47; 53 | | | |
+| `mail-write`, one member, 40,000 | 0.1 | 92.3; 1.2; 3.3 | 97.6; 0.4; 2.6 | | 100.4; 0.2; 0.4 | |
+
+**3 ms was wrong.** Near capacity it saves about 1 µs, and no run kept 99% of its writes in budget with it. Two members were not in budget at any interval. The interval is now between 1 and 2 ms.
+
+- **The slower load was the hosts.** One build loaded the two-core nodes in 58 and in 70 s, and nodes with one member in 38 and 50 s.
+- **The floor on two-core nodes comes from the load.** With 16,000 groups in progress, site c sheds shards, and had won 160,000 of its 200,000 elections at the end.
+  It won the others in the next 60 s of traffic, and each delayed a request by a round trip.
+- `mail-write` at 50,000 a second had WAL syncs over 16 ms in its last 9 s, and most writes were late then. Five nodes share one disk.

@@ -128,7 +128,7 @@ public record NodeConfig(
         private Timing timing = Timing.DEFAULT;
         private ReadPolicy readPolicy = ReadPolicy.ADAPTIVE;
         private boolean trustsLocalClocks;
-        private Duration iterationInterval = Duration.ofMillis(3);
+        private Duration iterationInterval = Duration.ofMillis(2);
 
         private Builder(String nodeName, String address, Path dataDirectory) {
             this.nodeName = nodeName;

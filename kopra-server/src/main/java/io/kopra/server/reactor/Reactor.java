@@ -44,7 +44,7 @@ public final class Reactor {
     /** The interval is this multiple of the mean iteration, within its limits. So cheap iterations are not delayed much. */
     private static final int INTERVAL_WORK_FACTOR = 3;
     /** The longest interval, divided by the shortest. */
-    private static final int INTERVAL_RANGE_FACTOR = 3;
+    private static final int INTERVAL_RANGE_FACTOR = 2;
     /** Netty lets the owner be set only once. It uses the field only in {@code inEventLoop}. */
     private static final Field OWNING_THREAD = findOwningThreadField();
 

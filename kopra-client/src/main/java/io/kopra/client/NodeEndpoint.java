@@ -70,6 +70,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     private long minRoundTripNanos = Long.MAX_VALUE;
     private boolean isProbePending;
     private long probeNanos = System.nanoTime();
+    private long untimedProbeNanos = System.nanoTime();
     private long previousRoundTripNanos = Long.MAX_VALUE;
     private long lastAnswerNanos;
     private long roundTripNanos = Long.MAX_VALUE;
@@ -114,11 +115,11 @@ final class NodeEndpoint implements BatchStream.Listener {
 
     /** Like {@link #getRoundTripNanos}, or that of the node's site if it has no connection. */
     long estimateRoundTripNanos() {
-        return hasAnswered || isSiteDistanceUnknown() ? getRoundTripNanos() : siteDistance.roundTripNanos;
+        return hasAnswered || isSiteDistanceUnknown() ? getRoundTripNanos() : siteDistance.getRoundTripNanos();
     }
 
     boolean isSiteDistanceUnknown() {
-        return siteDistance.roundTripNanos == SiteDistance.UNKNOWN;
+        return siteDistance.getRoundTripNanos() == SiteDistance.UNKNOWN;
     }
 
     /** Returns the node's latest redirect. Whoever relies on it calls {@link #probeIfIdle}. */
@@ -161,7 +162,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     void probeIfIdle() {
         if (mainStream != null
                 && hasAnswered
-                && !isProbePending
+                && canTimeProbe()
                 && System.nanoTime() - lastAnswerNanos > TimeUnit.MILLISECONDS.toNanos(PROBE_TICKS * TICK_MILLIS)) {
             sendTimedProbe(mainStream);
             scheduleTick();
@@ -170,7 +171,7 @@ final class NodeEndpoint implements BatchStream.Listener {
 
     /** Keeps {@link #hasSlowedDown} up to date, whether or not the node gets requests. */
     void measureRoundTripIfDue() {
-        if (mainStream != null && !isProbePending && System.nanoTime() - probeNanos > ROUND_TRIP_INTERVAL_NANOS) {
+        if (mainStream != null && canTimeProbe() && System.nanoTime() - probeNanos > ROUND_TRIP_INTERVAL_NANOS) {
             sendTimedProbe(mainStream);
             scheduleTick();
         }
@@ -179,6 +180,11 @@ final class NodeEndpoint implements BatchStream.Listener {
     /** Returns whether the recent round trip is much longer than the shortest so far. Nodes bypass such a link. */
     boolean hasSlowedDown() {
         return getRoundTripNanos() - minRoundTripNanos > SLOW_LINK_MARGIN_NANOS;
+    }
+
+    /** Answers carry no id, so the answer to an untimed probe that is still in transit would give a sample that is too short. */
+    private boolean canTimeProbe() {
+        return !isProbePending && (System.nanoTime() - untimedProbeNanos) / 2 > roundTripNanos;
     }
 
     private void sendTimedProbe(BatchStream stream) {
@@ -193,6 +199,7 @@ final class NodeEndpoint implements BatchStream.Listener {
                 && hasAnswered
                 && !mainStream.isHoldingRequests()
                 && System.nanoTime() - lastAnswerNanos > TimeUnit.MILLISECONDS.toNanos(PROBE_TICKS * TICK_MILLIS)) {
+            untimedProbeNanos = System.nanoTime();
             mainStream.holdRequestsUntilAnswer();
             scheduleTick();
         }
@@ -253,7 +260,7 @@ final class NodeEndpoint implements BatchStream.Listener {
                 previousRoundTripNanos = roundTripNanos;
                 roundTripNanos = lastAnswerNanos - probeNanos;
                 minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
-                siteDistance.roundTripNanos = getRoundTripNanos();
+                siteDistance.addSample(getRoundTripNanos());
             }
             listener.handleShardMapVersion(stream, batch.getShardMapVersion());
         }
@@ -297,7 +304,7 @@ final class NodeEndpoint implements BatchStream.Listener {
 
     private void recordSuspicion(String cause) {
         if (suspicionCause == null) {
-            siteDistance.roundTripNanos = SiteDistance.UNKNOWN;
+            siteDistance.clearSamples();
         }
         suspicionCause = cause;
         suspicionNanos = System.nanoTime();
@@ -407,6 +414,7 @@ final class NodeEndpoint implements BatchStream.Listener {
             if (silentTickCount >= SILENCE_TICKS) {
                 stream.closeStream("no answer for " + SILENCE_TICKS * TICK_MILLIS + " ms");
             } else if (silentTickCount == PROBE_TICKS) {
+                untimedProbeNanos = System.nanoTime();
                 stream.sendProbe();
             }
         } else if (silentTickCount >= SLOW_CONNECT_TICKS) {

@@ -1,13 +1,22 @@
 package io.kopra.mailserver;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.ReadTransaction;
+import io.kopra.client.ClientConfig;
+import io.kopra.client.KopraClient;
+import io.kopra.junit.TestPorts;
 import io.kopra.mailstore.Tables;
+import io.kopra.mailstore.launch.MailServer;
+import io.kopra.mailstore.launch.MailServerOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -393,6 +402,33 @@ class ImapTest extends ServerFixture {
                     client.requireOk("NOOP");
                 }
             }
+        }
+    }
+
+    @Test
+    void refusesALoginAsUnavailableWhileTheStoreIsDown() throws IOException {
+        ClientConfig config = new ClientConfig("a", Map.of("a", List.of(TestPorts.reserveAddress())), null, Map.of());
+        MailServerOptions options = new MailServerOptions(
+                usersFile,
+                LOOPBACK,
+                null,
+                LOOPBACK,
+                null,
+                new MailServerOptions.Storage("mail/", 0, Duration.ofMillis(100)));
+        try (KopraClient store = new KopraClient(config);
+                MailServer isolatedServer = new JamesMailServer().startServer(store, options)) {
+            TestClient client = openClient(isolatedServer, "imap");
+            assertThat(client.runImap("LOGIN " + ALICE + " wrong"))
+                    .startsWith("t NO")
+                    .doesNotContain("UNAVAILABLE");
+            assertThat(client.runImap("LOGIN " + ALICE + " secret")).startsWith("t NO [UNAVAILABLE]");
+            assertThat(client.runImap("NAMESPACE")).startsWith("t NO");
+
+            client.sendText("t AUTHENTICATE PLAIN\r\n");
+            assertThat(client.readLine()).startsWith("+");
+            client.sendText(Base64.getEncoder().encodeToString(("\0" + ALICE + "\0secret").getBytes(UTF_8)) + "\r\n");
+            assertThat(client.readLine()).startsWith("t NO [UNAVAILABLE]");
+            assertThat(client.runImap("NAMESPACE")).startsWith("t NO");
         }
     }
 

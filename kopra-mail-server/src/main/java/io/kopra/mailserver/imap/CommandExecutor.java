@@ -68,9 +68,11 @@ final class CommandExecutor {
     void executeCommand(ImapRequest request) throws IOException {
         context.accounts().beginCommand();
         try {
-            if (session.getState() == ImapSessionState.NON_AUTHENTICATED
-                    || request instanceof LogoutRequest
-                    || !request.getCommand().validForState(session.getState())) {
+            if (session.getState() == ImapSessionState.NON_AUTHENTICATED) {
+                new LoginResponder(context, request).processRequest();
+                return;
+            }
+            if (request instanceof LogoutRequest || !request.getCommand().validForState(session.getState())) {
                 context.processor().process(request, context.writer(), session);
                 return;
             }

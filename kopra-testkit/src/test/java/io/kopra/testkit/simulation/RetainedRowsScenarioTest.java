@@ -91,6 +91,18 @@ class RetainedRowsScenarioTest {
         writeCount++;
     }
 
+    /** A resync lists only the groups in which its node may have missed a change. */
+    private void commitWriteWithout(int site) {
+        Runnable deliverEntries = dropEntries(site);
+        commitWrite();
+        script.cluster.getScheduler().scheduleAfter(LEASE_NANOS / 2, deliverEntries);
+    }
+
+    private Runnable dropEntries(int site) {
+        return script.dropMessages(
+                sent -> sent.receiverSite() == site && sent.body().groupId().equals(GROUP_ID));
+    }
+
     /** Commits writes, of which only the former voter of C keeps the rows, and returns that member's successor. */
     private Machine loseVoterRows(boolean isFullSiteLagging) {
         moves.setFullSites(isFullSiteLagging ? new String[] {"b", "a", "c"} : new String[] {"b", "c"});
@@ -104,8 +116,7 @@ class RetainedRowsScenarioTest {
             commitWrite();
         } while (isFullSiteLagging && script.describeReplica(GROUP_ID, B).getStablePosition() <= laggingPosition);
         script.runFor(LEASE_NANOS);
-        Runnable deliverEntries = script.dropMessages(
-                sent -> sent.receiverSite() == A && sent.body().groupId().equals(GROUP_ID));
+        Runnable deliverEntries = isFullSiteLagging ? dropEntries(A) : () -> {};
         restartLagging.run();
         Runnable restartFormerVoter = script.getMachine(C).killProcess();
         script.runFor(6 * LEASE_NANOS);
@@ -113,8 +124,8 @@ class RetainedRowsScenarioTest {
         moves.awaitVoter(successor);
         restartFormerVoter.run();
         script.runFor(10 * LEASE_NANOS);
+        commitWriteWithout(isFullSiteLagging ? A : C);
         script.getMachine(B).getData().wipeDisks().run();
-        script.runFor(3 * LEASE_NANOS);
         if (isFullSiteLagging) {
             assertThat(script.describeReplica(GROUP_ID, A).getHasRows()).isTrue();
             assertThat(script.describeReplica(GROUP_ID, A).getCommitPosition()).isEqualTo(laggingPosition);

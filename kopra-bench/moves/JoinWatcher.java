@@ -13,6 +13,7 @@ void main(String[] arguments) throws Exception {
     Map<Integer, Long> startNanosByShard = new HashMap<>();
     DoubleSummaryStatistics joinSeconds = new DoubleSummaryStatistics();
     boolean isConverged = false;
+    long lastJoinEndMillis = 0;
     try (AdminClient admin = new AdminClient(config)) {
         String address = config.seeds().get("a").getFirst();
         IO.println("ready");
@@ -25,11 +26,12 @@ void main(String[] arguments) throws Exception {
                     startNanosByShard.putIfAbsent(shard, nowNanos);
                 } else if (startNanosByShard.containsKey(shard)) {
                     joinSeconds.accept((nowNanos - startNanosByShard.remove(shard)) / 1e9);
+                    lastJoinEndMillis = System.currentTimeMillis();
                 }
             }
             isConverged = joinSeconds.getCount() > 0 && startNanosByShard.isEmpty() && ShardMaps.isConverged(shardMap);
         }
     }
-    IO.println("joins=%d mean_join_seconds=%.1f max_join_seconds=%.1f is_converged=%s"
-            .formatted(joinSeconds.getCount(), joinSeconds.getAverage(), joinSeconds.getMax(), isConverged));
+    IO.println("joins=%d mean_join_seconds=%.1f max_join_seconds=%.1f last_join_end_time=%.1f is_converged=%s"
+            .formatted(joinSeconds.getCount(), joinSeconds.getAverage(), joinSeconds.getMax(), lastJoinEndMillis / 1e3, isConverged));
 }

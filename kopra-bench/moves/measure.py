@@ -3,9 +3,11 @@
 
   measure.py DISTRIBUTION mail --rate 20000 --groups 100000 --nodes-per-site 2
   measure.py DISTRIBUTION rows --groups 20000 --sites 3 --nodes-per-site 5
+  measure.py DISTRIBUTION votes --groups 1500000 --sites 3
 
 `mail` runs that workload with no change, and while a node is added, replaced, wiped and lost.
 `rows` loads 1 MB into each group, kills b1, and times the rebuild of its rows by the other nodes of its site.
+`votes` loads 100 bytes into each group, wipes b1, and times its votes and its rows from its start.
 """
 
 import argparse
@@ -17,9 +19,12 @@ import subprocess
 import tempfile
 import time
 import urllib.request
+from collections import namedtuple
 from pathlib import Path
 
 WARMUP_SECONDS = 5
+
+Sample = namedtuple("Sample", "seconds copied_bytes receiver_cpu_seconds source_cpu_seconds")
 
 
 class Cluster:
@@ -51,10 +56,13 @@ class Cluster:
         return re.search(r"127\.0\.0\.1:\d+", self.control_nodes("add-node", site))[0]
 
     def wipe_node(self, name):
+        """Returns the wall time before the empty node's start."""
         self.control_nodes("kill", name)
         shutil.rmtree(self.directory / name)
         (self.directory / name).mkdir()
+        start_seconds = time.time()
         self.control_nodes("restart", name)
+        return start_seconds
 
     def lose_node(self, name):
         self.control_nodes("kill", name)
@@ -64,6 +72,16 @@ class Cluster:
         address = re.search(r"metrics_address: (\S+)", config_file.read_text())[1]
         with urllib.request.urlopen(f"http://{address}/metrics") as response:
             return float(re.search(r"^kopra_copied_bytes_total (\S+)", response.read().decode(), re.MULTILINE)[1])
+
+    def read_cpu_seconds(self, name):
+        pid = json.loads((self.directory / "run" / f"{name}.pid.json").read_text())["pid"]
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+        user_ticks, system_ticks = map(int, fields[11:13])
+        return (user_ticks + system_ticks) / os.sysconf("SC_CLK_TCK")
+
+    def load_rows(self, group_count, group_bytes):
+        if self.start_program("RowLoader", group_count, group_bytes).wait() != 0:
+            raise SystemExit("RowLoader failed")
 
     def wait_until_settled(self):
         while True:
@@ -101,26 +119,48 @@ def measure_mail(cluster, options):
 
 
 def measure_rows(cluster, options):
-    if cluster.start_program("RowLoader", options.groups).wait() != 0:
-        raise SystemExit("RowLoader failed")
-    config_files = [file for file in (cluster.directory / "config").glob("b*.yaml") if file.stem != "b1"]
+    cluster.load_rows(options.groups, 1_000_000)
+    config_files = [file for file in (cluster.directory / "config").glob("[a-e][0-9]*.yaml") if file.stem != "b1"]
+    receiver_files = [file for file in config_files if file.stem.startswith("b")]
+    source_files = [file for file in config_files if file not in receiver_files]
+
+    def take_sample():
+        cpu_seconds = [sum(cluster.read_cpu_seconds(file.stem) for file in files) for files in (receiver_files, source_files)]
+        return Sample(time.monotonic(), sum(map(cluster.fetch_copied_bytes, receiver_files)), *cpu_seconds)
+
     watcher = cluster.start_watcher(3600)
     cluster.lose_node("b1")
     samples = []
     while watcher.poll() is None:
         time.sleep(0.2)
-        samples.append((time.monotonic(), sum(map(cluster.fetch_copied_bytes, config_files))))
-    first_bytes, last_bytes = samples[0][1], samples[-1][1]
-    start_time = max(sample_time for sample_time, byte_count in samples if byte_count == first_bytes)
-    end_time = min(sample_time for sample_time, byte_count in samples if byte_count == last_bytes)
-    megabytes = (last_bytes - first_bytes) / 1e6
-    print(f"megabytes={megabytes:.0f} megabytes_per_second={megabytes / (end_time - start_time):.0f}", watcher.stdout.read().strip())
+        samples.append(take_sample())
+    # The copies of logs come first, and some seconds pass until the members vote and fetch rows.
+    margin_bytes = (samples[-1].copied_bytes - samples[0].copied_bytes) / 100
+    first = max(sample for sample in samples if sample.copied_bytes <= samples[0].copied_bytes + margin_bytes)
+    last = min(sample for sample in samples if sample.copied_bytes >= samples[-1].copied_bytes - margin_bytes)
+    megabytes = (last.copied_bytes - first.copied_bytes) / 1e6
+    print(
+        f"megabytes={megabytes:.0f} megabytes_per_second={megabytes / (last.seconds - first.seconds):.0f}",
+        f"receiver_cpu_seconds={last.receiver_cpu_seconds - first.receiver_cpu_seconds:.1f}",
+        f"source_cpu_seconds={last.source_cpu_seconds - first.source_cpu_seconds:.1f}",
+        watcher.stdout.read().strip(),
+    )
+
+
+def measure_votes(cluster, options):
+    cluster.load_rows(options.groups, 100)
+    watcher = cluster.start_watcher(3600)
+    start_seconds = cluster.wipe_node("b1")
+    figures = watcher.communicate()[0].strip()
+    last_vote_seconds = float(re.search(r"last_join_end_time=(\S+)", figures)[1])
+    print(f"seconds_until_votes={last_vote_seconds - start_seconds:.1f} seconds_until_rows={time.time() - start_seconds:.1f}", figures)
 
 
 def main():
+    scenarios = {"mail": measure_mail, "rows": measure_rows, "votes": measure_votes}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter, allow_abbrev=False)
     parser.add_argument("distribution_directory", type=Path, help="has bin/kopra and lib/")
-    parser.add_argument("scenario", choices=["mail", "rows"])
+    parser.add_argument("scenario", choices=scenarios)
     parser.add_argument("--groups", type=int, default=10_000)
     parser.add_argument("--rate", type=int, default=1_000, help="mail: transactions per second")
     parser.add_argument("--duration", type=int, default=60, help="mail: seconds for each change")
@@ -129,7 +169,7 @@ def main():
         cluster = Cluster(options.distribution_directory.resolve(), Path(directory, "cluster"))
         try:
             cluster.control_nodes("start", "--trust-local-clocks", "--members-per-node", 1, *start_options)
-            (measure_mail if options.scenario == "mail" else measure_rows)(cluster, options)
+            scenarios[options.scenario](cluster, options)
         finally:
             cluster.control_nodes("stop")
 

@@ -228,7 +228,8 @@ class BackfillScenarioTest {
         script.runFor(50 * LEASE_NANOS);
 
         assertThat(script.sentCopyMessages)
-                .anyMatch(sent -> sent.isRowRequest() && sent.receiver().equals(formerVoter));
+                .anyMatch(sent -> sent.isRowRequest() && sent.receiver().equals(formerVoter))
+                .noneMatch(sent -> sent.isRowChunk() && sent.sender().equals(formerVoter));
         assertThat(successor.sumCounters()).containsEntry("installed_snapshots", 0L);
         deliverRows.run();
         moves.auditCluster();

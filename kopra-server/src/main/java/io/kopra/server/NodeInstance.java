@@ -13,6 +13,7 @@ import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.MemoryPool;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.NodeSettings.Capacity;
+import io.kopra.core.model.SupportedVersions;
 import io.kopra.core.node.Node;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.runtime.Intervals;
@@ -383,8 +384,10 @@ final class NodeInstance {
         return new NodeSettings(
                 config.nodeName(),
                 config.network().address(),
+                resources.getSiblingAddresses(),
                 config.protocol().timing(),
                 capacity,
-                config.protocol().readPolicy());
+                config.protocol().readPolicy(),
+                SupportedVersions.BUILD);
     }
 }

@@ -5,9 +5,11 @@ import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.MemberLifecycle;
+import io.kopra.core.model.MemberNames;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.TargetShards;
+import io.kopra.core.proto.AdmissionRequest;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -134,15 +136,36 @@ final class MapPlanner {
     /** Admits empty nodes. That gives up the old member's disk, which may only be unmounted. */
     private void admitNodes() {
         for (Member member : editor.listMembers()) {
-            Long token = observations.admissionTokens().get(member.getMemberId());
-            if (token != null && canRebuildWithout(Set.of(member.getMemberId()))) {
+            AdmissionRequest request = observations.admissionRequests().get(member.getMemberId());
+            if (request != null && canRebuildWithout(Set.of(member.getMemberId()))) {
                 boolean isRetiring =
                         member.getState() == MemberState.DRAINING || member.getState() == MemberState.LEAVING;
                 editor.replaceLostMember(
                         member,
                         member.toBuilder()
-                                .setAdmissionToken(token)
+                                .setAdmissionToken(request.getToken())
                                 .setState(isRetiring ? member.getState() : MemberState.ACTIVE));
+                // The command that has invited a member names its siblings itself.
+                if (!isRetiring && member.getState() != MemberState.INVITED) {
+                    inviteSiblings(member, request.getSiblingAddressesList());
+                }
+            }
+        }
+    }
+
+    /** A node that has lost its data may return with more members than it had. */
+    private void inviteSiblings(Member firstMember, List<String> addresses) {
+        for (int index = 0; index < addresses.size(); index++) {
+            String name = MemberNames.formatName(firstMember.getNodeName(), index + 1);
+            String address = addresses.get(index);
+            if (editor.listMembers().stream()
+                    .noneMatch(member -> member.getNodeName().equals(name)
+                            || member.getAddress().equals(address))) {
+                editor.addMember(Member.newBuilder()
+                        .setNodeName(name)
+                        .setSite(firstMember.getSite())
+                        .setAddress(address)
+                        .setState(MemberState.INVITED));
             }
         }
     }

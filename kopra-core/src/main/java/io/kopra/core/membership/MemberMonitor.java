@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The controller's view of all members. It probes them, since most are not its peers and send it no heartbeats. */
 final class MemberMonitor {
@@ -49,7 +50,8 @@ final class MemberMonitor {
         /** Whether the last probe has had no answer within the retry interval, and none has arrived since. */
         boolean isSilent;
 
-        long admissionToken;
+        @Nullable
+        AdmissionRequest admissionRequest;
 
         /** An empty node repeats its request, so one that it has not repeated by this time is from a stopped process. */
         long admissionExpiryNanos;
@@ -90,12 +92,12 @@ final class MemberMonitor {
         views.keySet().removeIf(memberId -> topology.findMember(memberId) == null);
         views.values().stream()
                 .filter(view -> nowNanos >= view.admissionExpiryNanos)
-                .forEach(view -> view.admissionToken = 0);
+                .forEach(view -> view.admissionRequest = null);
         views.values().stream()
                 .filter(view -> nowNanos - view.lastSkipNanos >= getLiveNanos())
                 .forEach(view -> view.skippedIds = List.of());
         boolean hasApplicant =
-                views.values().stream().anyMatch(view -> view.admissionToken != 0 || !view.skippedIds.isEmpty());
+                views.values().stream().anyMatch(view -> view.admissionRequest != null || !view.skippedIds.isEmpty());
         recordSiteOutages(nowNanos);
         long intervalNanos = !isConverged || hasApplicant ? retryNanos : idleNanos;
         Set<Integer> dueIds = new HashSet<>();
@@ -216,20 +218,20 @@ final class MemberMonitor {
         view.liveUntilNanos = runtime.getNowNanos() + getLiveNanos();
         view.silentSinceNanos = Long.MAX_VALUE;
         view.isSilent = false;
-        view.admissionToken = 0;
+        view.admissionRequest = null;
         view.epochToken = 0;
     }
 
     void handleAdmissionRequest(AdmissionRequest request) {
         MemberView view = getView(request.getReplacedMemberId());
-        if (view.admissionToken != request.getToken()) {
+        if (view.admissionRequest == null || view.admissionRequest.getToken() != request.getToken()) {
             // The fault that emptied this node may also have stopped a member that has just reported.
             views.values().forEach(other -> {
                 other.liveUntilNanos = 0;
                 other.lastProbeNanos = 0;
             });
         }
-        view.admissionToken = request.getToken();
+        view.admissionRequest = request;
         view.admissionExpiryNanos = runtime.getNowNanos() + getLiveNanos();
         view.liveUntilNanos = 0;
     }
@@ -259,8 +261,8 @@ final class MemberMonitor {
             if (view.epochToken != 0) {
                 observations.epochTokens().put(memberId, view.epochToken);
             }
-            if (view.admissionToken != 0) {
-                observations.admissionTokens().put(memberId, view.admissionToken);
+            if (view.admissionRequest != null) {
+                observations.admissionRequests().put(memberId, view.admissionRequest);
             } else if (nowNanos < view.liveUntilNanos) {
                 observations.liveReports().put(memberId, view.report);
             } else if (isDown(view, nowNanos)) {

@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.MemberReport;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,7 @@ import java.util.Set;
  * @param liveReports the last report of each member that answers probes
  * @param downIds the members that have stopped answering
  * @param deadIds those that have been down for the replacement delay
- * @param admissionTokens the token of the empty node that asks to replace a member
+ * @param admissionRequests the request of the empty node that asks to replace a member
  * @param epochTokens the token of the starting member that asks for a new epoch
  * @param skippedIds the members without which a member was forced to start; an empty list until they have had time to
  *     answer
@@ -20,7 +21,7 @@ record Observations(
         Map<Integer, MemberReport> liveReports,
         Set<Integer> downIds,
         Set<Integer> deadIds,
-        Map<Integer, Long> admissionTokens,
+        Map<Integer, AdmissionRequest> admissionRequests,
         Map<Integer, Long> epochTokens,
         Map<Integer, List<Integer>> skippedIds) {
     static final Observations NONE = new Observations(Map.of(), Set.of(), Set.of(), Map.of(), Map.of(), Map.of());

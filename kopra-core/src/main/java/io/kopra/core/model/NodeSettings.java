@@ -1,21 +1,24 @@
 package io.kopra.core.model;
 
 import java.time.Duration;
+import java.util.List;
 
 /**
  * The configuration of the protocol on one node.
  *
  * @param address where other nodes reach this one, as host:port
+ * @param siblingAddresses those of the node's other members, if this is its first
  */
 public record NodeSettings(
         String nodeName,
         String address,
+        List<String> siblingAddresses,
         Timing timing,
         Capacity capacity,
         ReadPolicy readPolicy,
         SupportedVersions supportedVersions) {
     public NodeSettings(String nodeName, String address, Timing timing, Capacity capacity, ReadPolicy readPolicy) {
-        this(nodeName, address, timing, capacity, readPolicy, SupportedVersions.BUILD);
+        this(nodeName, address, List.of(), timing, capacity, readPolicy, SupportedVersions.BUILD);
     }
 
     /** Which replicas serve current reads without a message to another site. */

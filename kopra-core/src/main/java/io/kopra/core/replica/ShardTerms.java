@@ -20,6 +20,8 @@ public final class ShardTerms {
     private final int[][] terms;
     /** By origin site, the highest term in any shard. */
     private final int[] maxTerms = new int[Ballots.TERM_ROTATION];
+    /** By origin site, the term that this process has last started. */
+    private final int[] startedTerms = new int[Ballots.TERM_ROTATION];
 
     private TermTable table;
     private TermTable durableTable;
@@ -86,12 +88,15 @@ public final class ShardTerms {
     }
 
     /**
-     * Gives this site a higher term in the shard. That is the highest term of any shard if it can be, so that the shards
-     * form one range of the table, in whatever order they start. The caller must call {@link #saveTerms}.
+     * Gives this site a higher term in the shard. That is the term that this node has last started if it can be, and otherwise the
+     * highest of any shard. So the shards form one range of the table, whenever they start. The caller must call {@link #saveTerms}.
      */
     public void startTerm(int shard, int originSite) {
-        int minTerm = Math.max(maxTerms[originSite], getTerm(shard, originSite) + 1);
-        raiseTerm(shard, originSite, Ballots.computeSiteTerm(originSite, topology.getSite(), minTerm));
+        if (startedTerms[originSite] <= getTerm(shard, originSite)) {
+            int minTerm = Math.max(maxTerms[originSite], getTerm(shard, originSite) + 1);
+            startedTerms[originSite] = Ballots.computeSiteTerm(originSite, topology.getSite(), minTerm);
+        }
+        raiseTerm(shard, originSite, startedTerms[originSite]);
     }
 
     private void raiseTerm(int shard, int originSite, int term) {
@@ -111,6 +116,25 @@ public final class ShardTerms {
             raiseTerms(otherTable, false);
         }
         return saveTerms();
+    }
+
+    /**
+     * Like {@link #renewHeldTerms}, for a shard that this node joins. It takes the lowest terms that it can. Its successor and then this
+     * node raise them again, so with {@link #startTerm} each cutover would get higher terms than the one before, and a range of its own.
+     */
+    public void renewJoinedTerms(int shard) {
+        for (int originSite = 0; originSite < topology.getSiteCount(); originSite++) {
+            // This includes term 0 of this site. A member whose shard returns has forgotten its ballots of that, and
+            // could repeat
+            // one. It would also continue only its own rounds, so each group of the former member would need an
+            // election.
+            if (getHolderSite(shard, originSite) == topology.getSite()) {
+                raiseTerm(
+                        shard,
+                        originSite,
+                        Ballots.computeSiteTerm(originSite, topology.getSite(), getTerm(shard, originSite) + 1));
+            }
+        }
     }
 
     /**

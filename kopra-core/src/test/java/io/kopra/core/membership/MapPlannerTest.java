@@ -3,6 +3,7 @@ package io.kopra.core.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.proto.LostMembers;
@@ -14,6 +15,7 @@ import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.MemberReport;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +43,7 @@ class MapPlannerTest {
     private final Set<Integer> downIds = new HashSet<>();
     private final Set<Integer> deadIds = new HashSet<>();
     private final Map<Integer, List<Integer>> skippedIds = new HashMap<>();
+    private List<String> siblingAddresses = List.of();
     private ShardMap shardMap = createMap(5, 2, 64);
     private int joinCount;
     private boolean stallsBackfills;
@@ -57,6 +60,21 @@ class MapPlannerTest {
                 .map(shard -> ShardRecords.countVoters(shard, id -> id > 10))
                 .contains(2)
                 .doesNotContain(3);
+    }
+
+    @Test
+    void wipedNodeReturnsWithAllItsNewMembers() {
+        siblingAddresses = List.of("b0:2", "b0:3");
+        planOnce(Map.of(getMember("b0").getMemberId(), 1L));
+        settleMap();
+        planOnce(Map.of(getMember("b0").getMemberId(), 2L));
+        settleMap();
+
+        assertThat(shardMap.getMembersCount()).isEqualTo(12);
+        assertThat(List.of(getMember("b0+1"), getMember("b0+2")))
+                .allMatch(member -> countStoredShards(member) > 0)
+                .map(Member::getAddress)
+                .isEqualTo(siblingAddresses);
     }
 
     @Test
@@ -592,8 +610,14 @@ class MapPlannerTest {
                                     .build()));
         }
         long previousVersion = shardMap.getVersion();
+        Map<Integer, AdmissionRequest> requests = Maps.transformValues(
+                admissionTokens,
+                token -> AdmissionRequest.newBuilder()
+                        .setToken(token)
+                        .addAllSiblingAddresses(siblingAddresses)
+                        .build());
         shardMap = MapPlanner.planMap(
-                shardMap, new Observations(reports, downIds, deadIds, admissionTokens, Map.of(), skippedIds));
+                shardMap, new Observations(reports, downIds, deadIds, requests, Map.of(), skippedIds));
         joinCount += (int) shardMap.getShardsList().stream()
                 .flatMap(shard -> shard.getJoinsList().stream())
                 .filter(join -> join.getEpoch() > previousVersion)

@@ -265,12 +265,7 @@ public final class ShardCopier {
         copies.remove(shard);
         removeLearner(shard);
         cleaner.keepLearnedCopy(shard);
-        terms.renewHeldTerms(shard);
-        // A member whose shard returns has forgotten its ballots of term 0, and could repeat one. In that term it would
-        // also continue only its own rounds, so each group of the former member would need an election.
-        if (terms.getTerm(shard, topology.getSite()) == 0) {
-            terms.startTerm(shard, topology.getSite());
-        }
+        terms.renewJoinedTerms(shard);
         terms.saveTerms();
         ConfirmedCountdown leaseWait = clocks.createCountdown();
         leaseWait.restartCountdown(maxLeaseNanos);

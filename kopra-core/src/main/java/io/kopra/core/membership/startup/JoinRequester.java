@@ -104,8 +104,10 @@ public final class JoinRequester {
         if (member == null || (shardMap.getVersion() == 1 && runtime.getNowNanos() < applyAfterNanos)) {
             return;
         }
-        AdmissionRequest.Builder request =
-                AdmissionRequest.newBuilder().setReplacedMemberId(memberId).setToken(token);
+        AdmissionRequest.Builder request = AdmissionRequest.newBuilder()
+                .setReplacedMemberId(memberId)
+                .setToken(token)
+                .addAllSiblingAddresses(runtime.settings().siblingAddresses());
         sender.sendToControllers(shardMap, memberId, Handshake.newBuilder().setAdmissionRequest(request));
     }
 

@@ -21,6 +21,7 @@ import io.kopra.storage.DataDamageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -70,6 +71,7 @@ final class NodeProcess implements Workers {
         NodeSettings nodeSettings = new NodeSettings(
                 machine.getName(),
                 Machine.formatAddress(machine.getName()),
+                List.of(),
                 machine.getTiming(),
                 settings.capacity(),
                 settings.readPolicy(),

@@ -156,6 +156,40 @@ Each of the first three seeds passes with these changes alone.
 | The joiner waits for the generation | The system shard may need that joiner to commit it |
 | The joiner resets each replica that is ahead of the listings | The feed delivers true entries after a listing, and no source lists a group that only the lost history has |
 
+### Two more, of joiners
+
+On bf102fa1, one of the first 7,000 default seeds from 50,000,000 failed, and one of 3,000 from 60,000,000 with a loss in every run. Both pass with the changes below.
+
+**50004533, `lost commit`.** A joiner copied from a majority that consisted of one peer and the former voter. All voters were then rolled back. The joiner revealed only the peer's rollback,
+since it kept no record of a member of its own site. The other two were a majority and committed again. The joiner then became a voter, and its longer log replaced those commits with no saved copy.
+
+A joiner now records the former voter's progress too, so every member of the majority that it counted sets its data aside, and the shard needs `node recover`.
+If the map was rolled back as well, the former voter does not contact the joiner. It sets its data aside when the lost map returns, as it already did after a finished move.
+`formerVoterThatAJoinerHasCountedSetsItsOldDataAside` has both cases.
+
+This has a cost. A former voter used to survive such a rollback, and the recovery saved its later commits as a fork. They are now in `set-aside/`.
+With many shards, one of them has nearly always finished its move, which had the same result.
+
+| Option, by reasoning | Why not |
+|---|---|
+| A new generation restarts each join with no data | A reported copy can end the join before that generation. Provisional maps would also contain joins |
+| A join needs a majority without the former voter | A peer that fails during a cutover would leave the shard without a majority |
+| Each state records where its generation began | It would detect the fork exactly, but generations have no order, so the longer log would still win |
+
+**60001546, `lost commit`.** In a recovery, a substitute decided that a group was empty. The controller then gave the join back to the owner, which decided the same at a lower position.
+No client could see the first state, so the checker was wrong to require it. It now drops a recovered state that no source of the recovery holds, and still requires that state's rows.
+
+The seed also showed that a replaced joiner stopped being a source. If its own source had been destroyed and not yet declared lost, it deleted the last rows.
+A live joiner now stays a source (`recoveryKeepsTheRowsOfAJoinerThatItReplaces`). One that is down does not, since the recovery would wait for it.
+
+### Three checks that were weaker than needed
+
+| Check | Was | Is |
+|---|---|---|
+| `retention` | After a permitted loss in a shard, every backfilling site counted as a holder of rows | Not in a planned move that started after the last loss, from a voter with all its rows. Earlier backfills stay exempt: a lost map can bring them back in any order |
+| `progress` | In seeds with timers, the first request came at least two leases after the minority's failure | Groups with no timer due within two leases get requests at once. The others cannot, since a request would help them to fire. All timers share one deadline, where each group had its own |
+| `false refusal` | A timer's version refusal could have an empty message in any group | Only after a deletion of the group |
+
 ### Rows that only a former voter has
 
 Default seed 40000070 violated `membership convergence` with one lost disk of three. A group's full sites were b and c. c2 had replaced c1 and was backfilling, b1 was wiped, and all hosts lost power.

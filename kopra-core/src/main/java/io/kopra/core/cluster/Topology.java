@@ -9,10 +9,12 @@ import io.kopra.core.model.SiteSets;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ public final class Topology {
     private final Map<Integer, Member> membersById = new HashMap<>();
     private final GenerationGate generationGate = new GenerationGate();
     private Map<Integer, Peer> peersById = new LinkedHashMap<>();
+    private final Set<Integer> formerVoterIds = new HashSet<>();
     private List<String> quarantinedProcedureNames = List.of();
     private ShardMap shardMap;
     private final RecentMaps recentMaps;
@@ -66,6 +69,7 @@ public final class Topology {
         shardMap.getMembersList().forEach(member -> membersById.put(member.getMemberId(), member));
         Map<Integer, Peer> previousPeers = peersById;
         peersById = new LinkedHashMap<>();
+        formerVoterIds.clear();
         voterSets = new VoterSet[shardMap.getShardsCount()];
         Map<Shard, VoterSet> distinctSets = new HashMap<>();
         for (int shard = 0; shard < voterSets.length; shard++) {
@@ -89,6 +93,10 @@ public final class Topology {
                             : new Peer(member, nowNanos);
                 });
             }
+        }
+        int sourceId = ShardRecords.getSourceId(record, site);
+        if (sourceId != memberId) {
+            formerVoterIds.add(sourceId);
         }
         VoterSet voters = new VoterSet(record, site, peers);
         compareProcedures(voters);
@@ -211,6 +219,11 @@ public final class Topology {
 
     public @Nullable Peer findPeer(int id) {
         return peersById.get(id);
+    }
+
+    /** Returns whether member {@code id} holds this site's votes in a shard that this node is joining. */
+    public boolean isFormerVoter(int id) {
+        return formerVoterIds.contains(id);
     }
 
     public Collection<Peer> getPeers() {

@@ -234,6 +234,12 @@ final class MapEditor {
                         .distinct());
     }
 
+    void addRecoverySource(int index, int memberId) {
+        setRecoverySources(
+                index,
+                Stream.concat(shards.get(index).getRecoverySourceIdsList().stream(), Stream.of(memberId)).distinct());
+    }
+
     private void setRecoverySources(int index, Stream<Integer> memberIds) {
         shards.set(
                 index,

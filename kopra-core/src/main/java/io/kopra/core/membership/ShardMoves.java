@@ -162,6 +162,10 @@ final class ShardMoves {
         } else if (isStuck && observations.canJoin(formerId)) {
             editor.startJoin(index, site, formerId);
         }
+        // The replaced member may have copied rows from a source that has been lost since.
+        if (shard.getIsRecovering() && editor.getShard(index).getMemberIds(site) != memberId && observations.isLive(memberId)) {
+            editor.addRecoverySource(index, memberId);
+        }
     }
 
     private boolean isIntact(Shard shard) {

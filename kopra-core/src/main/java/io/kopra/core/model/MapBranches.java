@@ -130,10 +130,14 @@ public final class MapBranches {
         return IntStream.range(0, next.getShardsCount()).anyMatch(index -> {
             Shard before = previous.getShards(index);
             Shard after = next.getShards(index);
+            // The joining member may have copied the other branch's logs already.
+            boolean isCutOver = ShardRecords.getVoterId(before, site) == memberId
+                    && after.getMemberIds(site) != memberId
+                    && !after.getIsRecovering();
             return before.getEpoch() > ancestorVersion
                     && before.getGeneration() != after.getGeneration()
                     && ShardRecords.getSourceId(before, site) == memberId
-                    && !ShardRecords.isStoredBy(after, site, memberId);
+                    && (isCutOver || !ShardRecords.isStoredBy(after, site, memberId));
         });
     }
 

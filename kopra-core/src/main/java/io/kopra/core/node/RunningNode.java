@@ -364,7 +364,9 @@ final class RunningNode implements Membership.Host {
         }
         Peer peer = topology.findPeer(sender.getMemberId());
         roles.grantor.recordAdoptedMap(sender.getMemberId(), frame.getShardMapVersion());
-        if ((peer != null && !rollbackGuard.admitFrame(frame)) || !isForOwnRun(frame)) {
+        // A join counts the former voter in its majority, so it must be able to reveal that member's rollback too.
+        boolean tracksSender = peer != null || topology.isFormerVoter(sender.getMemberId());
+        if ((tracksSender && !rollbackGuard.admitFrame(frame)) || !isForOwnRun(frame)) {
             return;
         }
         if (peer != null) {

@@ -44,6 +44,7 @@ final class LivenessChecker {
 
     private static final int CONVERGENCE_TIMEOUT_LEASES = 60;
     private static final int QUIET_LEASES = 3;
+    private static final int DUE_SOON_LEASES = 2;
 
     /** Convergence waits for the timers that are due within this time. */
     private static final Duration TIMER_HORIZON = Duration.ofHours(1);
@@ -100,22 +101,32 @@ final class LivenessChecker {
         executeRequests(requests, () -> random.drawElement(healthySites));
     }
 
-    /** Checks that each group fires its overdue timers, with no request to help it. */
+    /** Returns whether {@link #checkTimersFire} would wait for a timer of the group. */
+    boolean hasTimerDueSoon(String groupId) {
+        return hasTimerDueBy(groupId, computeDueSoonMillis());
+    }
+
+    /** Checks that the groups fire the timers that are due soon within one timeout, with no request to help them. */
     void checkTimersFire(List<String> groupIds) {
-        long nowMillis = SimulatedClock.computeTrueWallMillis(scheduler);
+        long endMillis = computeDueSoonMillis();
+        long deadlineNanos = scheduler.getNowNanos() + (DUE_SOON_LEASES + PROGRESS_TIMEOUT_LEASES) * leaseNanos;
         for (String groupId : groupIds) {
             requireTrue(
-                    scheduler.runUntil(
-                            () -> {
-                                long dueMillis = testbed.checker().findNextDueMillis(groupId);
-                                return dueMillis == 0 || dueMillis > nowMillis;
-                            },
-                            PROGRESS_TIMEOUT_LEASES * leaseNanos),
+                    scheduler.runUntil(() -> !hasTimerDueBy(groupId, endMillis), deadlineNanos - scheduler.getNowNanos()),
                     "timer progress",
                     "%s has not fired an overdue timer after %d lease durations",
                     groupId,
                     PROGRESS_TIMEOUT_LEASES);
         }
+    }
+
+    private long computeDueSoonMillis() {
+        return SimulatedClock.computeTrueWallMillis(scheduler) + Duration.ofNanos(DUE_SOON_LEASES * leaseNanos).toMillis();
+    }
+
+    private boolean hasTimerDueBy(String groupId, long endMillis) {
+        long dueMillis = testbed.checker().findNextDueMillis(groupId);
+        return dueMillis != 0 && dueMillis <= endMillis;
     }
 
     /**

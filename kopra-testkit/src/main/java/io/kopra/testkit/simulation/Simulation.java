@@ -14,8 +14,10 @@ import io.kopra.testkit.simulation.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The run of one seed: operations under faults, then progress without a minority, then convergence. */
 final class Simulation {
@@ -118,11 +120,13 @@ final class Simulation {
             awaitSyncWatermarks();
             List<Integer> healthySites = new ArrayList<>(settings.topology().listSites());
             healthySites.removeAll(faults.failMinority());
-            if (workload.usesTimers()) {
-                cluster.getScheduler().runFor(2 * settings.getLeaseNanos());
-                liveness.checkTimersFire(workload.getGroupIds());
-            }
-            liveness.checkProgress(workload.getGroupIds(), healthySites, random);
+            // A request would help a group to fire its timers, so such a group gets one only after that check.
+            Map<Boolean, List<String>> groupIdsByHasTimer =
+                    workload.getGroupIds().stream().collect(Collectors.partitioningBy(liveness::hasTimerDueSoon));
+            List<String> timerGroupIds = groupIdsByHasTimer.getOrDefault(true, List.of());
+            liveness.checkProgress(groupIdsByHasTimer.getOrDefault(false, List.of()), healthySites, random);
+            liveness.checkTimersFire(timerGroupIds);
+            liveness.checkProgress(timerGroupIds, healthySites, random);
             faults.endFaults();
             awaitSettledMembers();
         }

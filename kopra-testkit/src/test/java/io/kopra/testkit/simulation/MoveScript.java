@@ -71,6 +71,11 @@ record MoveScript(ScriptedCluster script) {
         return editReports(MemberReport.Builder::clearLearnedShards);
     }
 
+    /** Keeps every joining member from becoming a voter until the returned action runs. */
+    Runnable holdJoins() {
+        return editReports(MemberReport.Builder::clearCopiedJoinEpochs);
+    }
+
     /** Starts the cutover of {@code shard} with an empty learner. A report can be outdated, so no join relies on it. */
     void skipLearner(int shard) {
         script.dropCopyMessages(

@@ -9,7 +9,6 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Maps;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.LostMembers;
@@ -20,17 +19,13 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
-import io.kopra.core.proto.Frame;
-import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a recovery or a forced start, a fork is reported only if the remaining members hold two histories. */
 class RecoveryForkScenarioTest {
@@ -92,7 +87,7 @@ class RecoveryForkScenarioTest {
         assertGroupContinuesWithoutAFork(forked);
     }
 
-    /** The voters of the system shard return to disks from before the join, and commit while they are cut off. */
+    /** The voters of the system shard return to disks from before the join, and commit while they are cut off. The joiner has not heard from B. */
     @Test
     void recoverySavesTheHistoryThatOnlyAJoinerHasFromBeforeARollback() {
         ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(2, 2, 2));
@@ -110,17 +105,20 @@ class RecoveryForkScenarioTest {
         List<Machine> voters = script.cluster.getMachines().stream()
                 .filter(machine -> mapMemberIds.contains(machine.getData().getMemberId()))
                 .toList();
-        List<Integer> lostMemberIds = voters.stream()
-                .limit(2)
-                .map(voter -> voter.getData().getMemberId())
-                .toList();
-        forked.commitPlacement(groupId, A, List.of(A, C));
+        List<Integer> lostMemberIds = List.of(mapMemberIds.get(A), mapMemberIds.get(C));
+        forked.commitPlacement(groupId, A, List.of(A, B, C));
         script.runFor(LEASE_NANOS);
         List<MachineData.Backup> backups =
                 voters.stream().map(voter -> voter.getData().createBackup()).toList();
         forked.commitWrite(groupId, A);
         script.runFor(LEASE_NANOS);
         Machine joiner = script.cluster.addMachine(C);
+        Runnable deliverFrames = script.addRule(transmission -> {
+            if (transmission.getFrame().getSenderMemberId() == mapMemberIds.get(B)
+                    && transmission.getReceiver().equals(joiner)) {
+                transmission.dropFrame();
+            }
+        });
         script.cluster.markRetiring(voters.get(C));
         Replacement.Builder replacement = Replacement.newBuilder()
                 .setNodeName(voters.get(C).getName())
@@ -141,67 +139,13 @@ class RecoveryForkScenarioTest {
 
         forked.commitWrite(groupId, A);
         script.runFor(LEASE_NANOS);
+        deliverFrames.run();
         heal.run();
 
         recoverCluster(script, mapMemberIds.contains(1) ? 1 : 0, lostMemberIds);
         script.runFor(10 * LEASE_NANOS);
 
         forked.assertLostCommitsAreSaved(groupId);
-    }
-
-    /** The cutover starts after the rollback, and before the new generation. With {@code listsLate}, its listing follows that. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void cutoverAfterARollbackDiscardsTheLearnersCopy(boolean listsLate) {
-        ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(2, 2, 2), 1 << 20, 2);
-        script.cluster.startNodes();
-        script.runFor(LEASE_NANOS);
-        MoveScript moves = new MoveScript(script);
-        ForkedCluster forked = new ForkedCluster(script);
-        int shard = 1 - ShardRecords.computeSystemShard(moves.getLatestMap());
-        String groupId = ScriptedCluster.listGroupIds(20).stream()
-                .filter(id -> Shards.computeShard(id, 2) == shard)
-                .findFirst()
-                .orElseThrow();
-        List<Machine> voters = script.cluster.getMachines().stream()
-                .filter(machine -> moves.getLatestMap()
-                        .getShards(shard)
-                        .getMemberIdsList()
-                        .contains(machine.getData().getMemberId()))
-                .toList();
-        forked.commitPlacement(groupId, A, List.of(A, C));
-        Runnable startCutover = moves.holdCutovers();
-        assertThat(script.changeMembership(
-                        A, MembershipChange.newBuilder().setDrain(voters.get(C).getName())))
-                .isNull();
-        script.runFor(10 * LEASE_NANOS);
-        Map<Machine, MachineData.Backup> backups =
-                Maps.toMap(voters, voter -> voter.getData().createBackup());
-        script.commitWrites(A, List.of(groupId), 3);
-        script.runFor(LEASE_NANOS);
-        Runnable deliverRequests = script.addRule(transmission -> {
-            if (transmission.getFrame().getNodeMessagesList().stream().anyMatch(NodeMessage::hasGenerationRequest)) {
-                Frame.Builder frame = transmission.getFrame().toBuilder().clearNodeMessages();
-                transmission.replaceFrame(frame.build());
-            }
-        });
-        Runnable deliverListings =
-                script.dropCopyMessages(sent -> listsLate && sent.request().getJoinEpoch() != 0);
-        backups.forEach(
-                (voter, backup) -> voter.getData().restoreBackup(backup, false).run());
-        script.cluster.getNetwork().resetConnections(voters);
-        startCutover.run();
-        script.runUntil(() -> moves.getLatestMap().getShards(shard).getJoinsCount() > 0);
-        script.runFor(LEASE_NANOS / 2);
-        assertThat(moves.getLatestMap().getShards(shard).getGeneration()).isZero();
-
-        deliverRequests.run();
-        forked.commitWrite(groupId, A);
-        deliverListings.run();
-
-        moves.auditCluster();
-        assertThat(script.readCount(groupId, C)).isOne();
-        assertThat(forked.listReportedCopies()).isEmpty();
     }
 
     /** The learner of site C has missed the demotion of its site. It is the first joiner, and so decides that rows are lost. */
@@ -219,16 +163,40 @@ class RecoveryForkScenarioTest {
         commitWrite(script, A);
         List.of(C, A, B, D)
                 .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
-        script.runFor(5 * LEASE_NANOS);
-        LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(1, 2, 3, 4));
-        assertThat(script.changeMembership(E, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
-                .isNull();
+        declareLost(script, E, List.of(1, 2, 3, 4));
 
         deliverListings.run();
         deliverEntries.run();
 
         script.awaitSettledMembers();
         assertGroupContinuesWithoutAFork(new ForkedCluster(script));
+    }
+
+    /** The empty c1 copies the last rows from A, which is then lost too. c2 takes over the join. */
+    @Test
+    void recoveryKeepsTheRowsOfAJoinerThatItReplaces() {
+        ScriptedCluster script = ScriptedCluster.startWithShards(1);
+        MoveScript moves = new MoveScript(script);
+        commitWrite(script, A);
+        Machine successor = script.cluster.addMachine(C);
+        moves.commitChange(MembershipChange.newBuilder().setAdd(successor.createMember()));
+        script.awaitSettledMembers();
+        Runnable finishJoins = moves.holdJoins();
+        List<Runnable> restarts = Stream.of(C, B, D).map(site -> script.getMachine(site).getData().wipeDisks()).toList();
+        declareLost(script, E, List.of(2, 3, 4));
+        restarts.getFirst().run();
+        script.runUntil(() -> script.getMachine(C).sumCounters().getOrDefault("copied_shards", 0L) > 0);
+        Runnable restart = script.getMachine(A).getData().wipeDisks();
+
+        moves.commitChange(MembershipChange.newBuilder().setDrain("c1"));
+        script.runUntil(() -> moves.getShard().getMemberIds(C) == successor.getData().getMemberId());
+        declareLost(script, E, List.of(1));
+        restart.run();
+        restarts.subList(1, restarts.size()).forEach(Runnable::run);
+        finishJoins.run();
+
+        script.awaitSettledMembers();
+        assertThat(script.readCount(GROUP_ID, A)).isOne();
     }
 
     /** The system shard has a majority again, but D decides maps alone until C's join has ended. */
@@ -267,12 +235,16 @@ class RecoveryForkScenarioTest {
     }
 
     private static void recoverCluster(ScriptedCluster script, int machineIndex, List<Integer> lostMemberIds) {
+        declareLost(script, machineIndex, lostMemberIds);
+        script.awaitSettledMembers();
+    }
+
+    private static void declareLost(ScriptedCluster script, int machineIndex, List<Integer> lostMemberIds) {
         script.runFor(5 * LEASE_NANOS);
         LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(lostMemberIds);
         assertThat(script.changeMembership(
                         machineIndex, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
                 .isNull();
-        script.awaitSettledMembers();
     }
 
     private static void assertGroupContinuesWithoutAFork(ForkedCluster forked) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.kopra.api.proto.Backfill;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Ballot;
@@ -302,14 +303,22 @@ final class ConsensusChecker {
     private HistoryNode recoverRows(int memberId, GroupRecord record, HistoryNode keptRowsNode) {
         long position = getVoter(memberId).commitPosition;
         HistoryNode rowsNode = keptRowsNode;
+        Shard adoptedRecord = epochs.getAdoptedRecord(memberId);
+        List<VoterImage> sources = listVoters(ShardRecords.streamCopySourceIds(adoptedRecord).boxed().toList());
         if (record.getSnapshotEffectsCount() > 0) {
-            for (VoterImage source : listVoters(ShardRecords.streamCopySourceIds(epochs.getAdoptedRecord(memberId))
-                    .boxed()
-                    .toList())) {
+            for (VoterImage source : sources) {
                 if (source.hasRows && source.commitPosition > rowsNode.position && source.commitPosition < position) {
                     rowsNode = source.committedNode;
                 }
             }
+        }
+        // A joiner that decided and went down may have been replaced. Its state was never served, but its rows must remain.
+        HistoryNode decided = tree.getDurableEnd();
+        if (adoptedRecord.getIsRecovering()
+                && decided.entry == null
+                && decided.parent != null
+                && sources.stream().noneMatch(source -> decided.isPrefixOf(source.committedNode))) {
+            tree.setDurableEnd(decided.getParent());
         }
         // Forced nodes decide independently, and may install the same rows at two positions.
         HistoryNode durableEnd = tree.getDurableEnd();
@@ -571,12 +580,13 @@ final class ConsensusChecker {
     /** Until a site's voter has its rows, a retained copy counts for it. A site that has lost a disk is exempt meanwhile. */
     private boolean holdsStableRows(Shard record, int site) {
         int sourceId = ShardRecords.getSourceId(record, site);
+        Backfill backfill = ShardRecords.findBackfill(record, site);
         return sourceId == ShardRecords.NO_MEMBER
                 || getVoter(sourceId).holdsRowsAt(stablePosition)
                 || record.getRetainedMemberIdsList().stream()
                         .anyMatch(
                                 id -> epochs.getSite(id) == site && getVoter(id).holdsRowsAt(stablePosition))
-                || (ShardRecords.findBackfill(record, site) != null && epochs.hasLostCopy(site));
+                || (backfill != null && epochs.hasLostCopy(backfill));
     }
 
     /** Called before the member's batch {@code sequence} changes its replica. */

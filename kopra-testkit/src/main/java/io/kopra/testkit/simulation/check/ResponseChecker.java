@@ -260,13 +260,21 @@ final class ResponseChecker {
 
     private boolean describesState(Request request, Response response, String source) {
         return !request.getCommit().hasResolveDeadLetter()
-                && !(VersionChecker.isVersionRefusal(response) && mayChangeTimers(request))
+                && !isPermittedVersionRefusal(request, response)
                 && switch (response.getError().getCode()) {
                     case CONDITION_FAILED, PROCEDURE_FAILED, STALE_POSITION -> true;
                     case INVALID_REQUEST, LIMIT_EXCEEDED, PERMISSION_DENIED, ERROR_CODE_UNSPECIFIED ->
                         throw createFalseRefusal(response, source);
                     default -> false;
                 };
+    }
+
+    /** Only a deletion of the group erases the message of a recorded refusal. */
+    private boolean isPermittedVersionRefusal(Request request, Response response) {
+        return VersionChecker.isVersionRefusal(response)
+                && mayChangeTimers(request)
+                && (!response.getError().getMessage().isEmpty()
+                        || history.streamLaterDeletions(tree.getRoot()).findAny().isPresent());
     }
 
     /** The model does not know the effects of a commit that is no action. */

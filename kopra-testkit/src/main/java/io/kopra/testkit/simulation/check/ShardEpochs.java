@@ -2,6 +2,8 @@ package io.kopra.testkit.simulation.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kopra.api.proto.Backfill;
+import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ShardRecords;
@@ -24,6 +26,9 @@ final class ShardEpochs {
     private final Map<Shard, Integer> lossCountsByRecord = new HashMap<>();
 
     private final Set<Integer> wipedMemberIds = new HashSet<>();
+    /** The backfills of the planned moves that have started since the last permitted loss, from a voter with all its rows. */
+    private final Set<Backfill> postLossBackfills = new HashSet<>();
+
     private final IntPredicate isForced;
     private final Map<Integer, Integer> sitesByMemberId = new HashMap<>();
     private int lossCount;
@@ -64,6 +69,7 @@ final class ShardEpochs {
         if (shardMap.getVersion() > latestMapVersion) {
             latestMapVersion = shardMap.getVersion();
             updateLostCopies(shardMap, record);
+            recordPlannedMoves(shardMap.getVersion(), record);
         }
         long latestVersion = mapVersionsByEpoch.merge(record.getEpoch(), shardMap.getVersion(), Math::max);
         if (latestVersion == shardMap.getVersion()
@@ -79,9 +85,26 @@ final class ShardEpochs {
         wipedMemberIds.remove(memberId);
     }
 
-    /** Returns whether a map has given up a disk of {@code site} that had the shard, since that site last had all its rows. */
-    boolean hasLostCopy(int site) {
-        return lossCount > 0 || SiteSets.contains(lostCopySites, site);
+    /**
+     * Returns whether a map has given up a disk of the backfill's site since that site last had all its rows, or a permitted
+     * loss may have destroyed them.
+     */
+    boolean hasLostCopy(Backfill backfill) {
+        return SiteSets.contains(lostCopySites, backfill.getSite())
+                || (lossCount > 0 && !postLossBackfills.contains(backfill));
+    }
+
+    private void recordPlannedMoves(long mapVersion, Shard record) {
+        Shard previous = getLatestRecord();
+        for (Join join : record.getJoinsList()) {
+            if (join.getEpoch() == mapVersion
+                    && !record.getIsRecovering()
+                    && join.getFormerMemberId() != ShardRecords.NO_MEMBER
+                    && join.getFormerMemberId() == ShardRecords.getVoterId(previous, join.getSite())
+                    && ShardRecords.findBackfill(previous, join.getSite()) == null) {
+                postLossBackfills.add(Backfill.newBuilder().setSite(join.getSite()).setJoinEpoch(mapVersion).build());
+            }
+        }
     }
 
     private void updateLostCopies(ShardMap shardMap, Shard record) {
@@ -122,6 +145,7 @@ final class ShardEpochs {
 
     void recordPermittedLoss() {
         lossCount++;
+        postLossBackfills.clear();
     }
 
     int getLossCount() {

@@ -153,6 +153,16 @@ class HistoryCheckTest {
     }
 
     @Test
+    void rejectsVersionRefusalWithAnErasedMessageInAGroupThatWasNeverDeleted() {
+        Call commit = submitCall(Request.newBuilder()
+                .setCommit(CommitRequest.newBuilder()
+                        .setTransactionId(ActionRegistry.encodeTransactionId(0, registry.allocateId()).bytes())));
+        Response.Builder refusal = Response.newBuilder();
+        refusal.getErrorBuilder().setCode(ErrorCode.INVALID_REQUEST).setIsRetryable(true);
+        assertViolates("false refusal", () -> answerCall(commit, refusal));
+    }
+
+    @Test
     void rejectsWatchWithGap() {
         commitFirstAction();
         Call watch = submitCall(Request.newBuilder().setWatch(WatchRequest.getDefaultInstance()));

@@ -145,9 +145,10 @@ Both `lost commit` seeds were first blamed on the restored disks. In both, the c
 | 42008717 | `lost commit` | A joiner had a group's last rows in a recovery, at a site that the lost entries had demoted. It dropped them as any witness does, and the group came back empty | It keeps them, decides like a full site, and is promoted in the recovered state. `joinerOfADemotedSiteKeepsTheLastRows` |
 | 42011605 | `false data loss` | The checker. A forced start had given the node up, in a branch of the map with a lower version than the node's own. The checker looked only at the highest version, and at maps from before a loss | It looks at every branch, once a loss of maps is permitted |
 | 42011605, with that change | `membership convergence` | `select-map` left a node with no shard, while it waited for leases from before a reset token. Only peers confirm a countdown, so the shard stayed blocked there, and its learner fetched no rows | A node with no peer ends the wait. `nodeThatLostItsShardsWithAnUnconfirmedResetLearnsThemAgain` |
+| 41000481 | `progress` | A witness probes before it takes an empty accept of a new ballot, and keeps the result on the heap. The idle replica was evicted before each repeated accept, 66 times, so with a full site down the group had no majority | The probe pins the replica for a lease. `witnessKeepsItsComparisonUntilTheLeaderRepeatsItsAccept` |
 | 42003334 | `membership convergence` | See [moves](moves.md) | |
 
-Each of the first three seeds passes with these changes alone.
+Each of the first four seeds passes on its commit with these changes. The scenario for 41000481 took three attempts: a mark starts a repair, which pins the replica too.
 
 | Option for 42015306, by reasoning | Why not |
 |---|---|

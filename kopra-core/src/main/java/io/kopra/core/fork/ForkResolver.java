@@ -127,6 +127,9 @@ public final class ForkResolver {
             return true;
         }
         if (message instanceof Accept) {
+            // The comparison is on the heap, and must last until the leader repeats its accept.
+            replica.addPin();
+            runtime.timers().scheduleAfter(runtime.intervals().leaseNanos(), replica::removePin);
             sendMessage(replica, SiteSets.of(site), ForkMessage.newBuilder().setIsProbe(true));
         }
         return false;

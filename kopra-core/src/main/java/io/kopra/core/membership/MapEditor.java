@@ -237,7 +237,8 @@ final class MapEditor {
     void addRecoverySource(int index, int memberId) {
         setRecoverySources(
                 index,
-                Stream.concat(shards.get(index).getRecoverySourceIdsList().stream(), Stream.of(memberId)).distinct());
+                Stream.concat(shards.get(index).getRecoverySourceIdsList().stream(), Stream.of(memberId))
+                        .distinct());
     }
 
     private void setRecoverySources(int index, Stream<Integer> memberIds) {

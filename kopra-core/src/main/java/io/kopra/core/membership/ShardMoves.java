@@ -163,7 +163,9 @@ final class ShardMoves {
             editor.startJoin(index, site, formerId);
         }
         // The replaced member may have copied rows from a source that has been lost since.
-        if (shard.getIsRecovering() && editor.getShard(index).getMemberIds(site) != memberId && observations.isLive(memberId)) {
+        if (shard.getIsRecovering()
+                && editor.getShard(index).getMemberIds(site) != memberId
+                && observations.isLive(memberId)) {
             editor.addRecoverySource(index, memberId);
         }
     }

@@ -112,7 +112,8 @@ final class LivenessChecker {
         long deadlineNanos = scheduler.getNowNanos() + (DUE_SOON_LEASES + PROGRESS_TIMEOUT_LEASES) * leaseNanos;
         for (String groupId : groupIds) {
             requireTrue(
-                    scheduler.runUntil(() -> !hasTimerDueBy(groupId, endMillis), deadlineNanos - scheduler.getNowNanos()),
+                    scheduler.runUntil(
+                            () -> !hasTimerDueBy(groupId, endMillis), deadlineNanos - scheduler.getNowNanos()),
                     "timer progress",
                     "%s has not fired an overdue timer after %d lease durations",
                     groupId,
@@ -121,7 +122,8 @@ final class LivenessChecker {
     }
 
     private long computeDueSoonMillis() {
-        return SimulatedClock.computeTrueWallMillis(scheduler) + Duration.ofNanos(DUE_SOON_LEASES * leaseNanos).toMillis();
+        return SimulatedClock.computeTrueWallMillis(scheduler)
+                + Duration.ofNanos(DUE_SOON_LEASES * leaseNanos).toMillis();
     }
 
     private boolean hasTimerDueBy(String groupId, long endMillis) {

@@ -40,10 +40,12 @@ class CutoverRollbackScenarioTest {
         Runnable startCutover = copyCommitsToLearner(false);
         Runnable deliverRequests = script.addRule(transmission -> {
             if (transmission.getFrame().getNodeMessagesList().stream().anyMatch(NodeMessage::hasGenerationRequest)) {
-                transmission.replaceFrame(transmission.getFrame().toBuilder().clearNodeMessages().build());
+                transmission.replaceFrame(
+                        transmission.getFrame().toBuilder().clearNodeMessages().build());
             }
         });
-        Runnable deliverListings = script.dropCopyMessages(sent -> listsLate && sent.request().getJoinEpoch() != 0);
+        Runnable deliverListings =
+                script.dropCopyMessages(sent -> listsLate && sent.request().getJoinEpoch() != 0);
         rollBackVoters();
         startCutover.run();
         script.runUntil(() -> getShard().getJoinsCount() > 0);
@@ -93,7 +95,8 @@ class CutoverRollbackScenarioTest {
 
         assertThat(voters.get(C).getData().getMemberId()).isNotEqualTo(memberIds.get(C));
         finishJoin.run();
-        LostMembers.Builder lostMembers = LostMembers.newBuilder().addMemberIds(memberIds.get(A)).addMemberIds(memberIds.get(C));
+        LostMembers.Builder lostMembers =
+                LostMembers.newBuilder().addMemberIds(memberIds.get(A)).addMemberIds(memberIds.get(C));
         assertThat(script.changeMembership(
                         script.cluster.getMachines().indexOf(joiner),
                         MembershipChange.newBuilder().setDeclareLost(lostMembers)))
@@ -113,11 +116,13 @@ class CutoverRollbackScenarioTest {
                 .findFirst()
                 .orElseThrow();
         voters = script.cluster.getMachines().stream()
-                .filter(machine -> getShard().getMemberIdsList().contains(machine.getData().getMemberId()))
+                .filter(machine ->
+                        getShard().getMemberIdsList().contains(machine.getData().getMemberId()))
                 .toList();
         new ForkedCluster(script).commitPlacement(groupId, A, List.of(A, C));
         Runnable startCutover = moves.holdCutovers();
-        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setDrain(voters.get(C).getName())))
+        assertThat(script.changeMembership(
+                        A, MembershipChange.newBuilder().setDrain(voters.get(C).getName())))
                 .isNull();
         script.runFor(10 * LEASE_NANOS);
         backups = Maps.toMap(voters, voter -> voter.getData().createBackup());
@@ -127,7 +132,8 @@ class CutoverRollbackScenarioTest {
     }
 
     private void rollBackVoters() {
-        backups.forEach((voter, backup) -> voter.getData().restoreBackup(backup, false).run());
+        backups.forEach(
+                (voter, backup) -> voter.getData().restoreBackup(backup, false).run());
         script.cluster.getNetwork().resetConnections(voters);
     }
 

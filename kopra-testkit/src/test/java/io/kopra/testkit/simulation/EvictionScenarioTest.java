@@ -7,6 +7,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.core.proto.Frame;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,34 @@ class EvictionScenarioTest {
 
         assertThat(countWrittenHeaders(groupIds)).isGreaterThanOrEqualTo(10);
         heal.run();
+        script.auditCluster();
+    }
+
+    /** The witnesses retain entries of an earlier ballot, and so compare their histories with the leader's before an empty accept counts. */
+    @Test
+    void witnessKeepsItsComparisonUntilTheLeaderRepeatsItsAccept() {
+        List<String> groupIds = ScriptedCluster.listGroupIds(100);
+        script.createGroups(groupIds);
+        Runnable heal = script.isolateSites(B);
+        script.commitWrites(A, groupIds, 1);
+        script.runFor(2 * LEASE_NANOS);
+        Runnable restart = script.getMachine(A).killProcess();
+        script.runFor(3 * LEASE_NANOS);
+        // A mark would start a repair, which also keeps the replica on the heap.
+        Runnable deliverMarks = script.addRule(transmission -> {
+            Frame.Builder frame = transmission.getFrame().toBuilder().clearNodeMessages();
+            transmission.getFrame().getNodeMessagesList().stream()
+                    .filter(message -> !message.hasBacklogPage())
+                    .forEach(frame::addNodeMessages);
+            transmission.replaceFrame(frame.build());
+        });
+        script.cluster.getScheduler().scheduleAfter(LEASE_NANOS, script.dropMessages(sent -> sent.isAccept()));
+
+        assertThat(script.commitWrites(C, groupIds, 1)).isLessThan(2 * LEASE_NANOS);
+
+        deliverMarks.run();
+        heal.run();
+        restart.run();
         script.auditCluster();
     }
 

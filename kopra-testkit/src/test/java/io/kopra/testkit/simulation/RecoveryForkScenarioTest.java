@@ -182,14 +182,17 @@ class RecoveryForkScenarioTest {
         moves.commitChange(MembershipChange.newBuilder().setAdd(successor.createMember()));
         script.awaitSettledMembers();
         Runnable finishJoins = moves.holdJoins();
-        List<Runnable> restarts = Stream.of(C, B, D).map(site -> script.getMachine(site).getData().wipeDisks()).toList();
+        List<Runnable> restarts = Stream.of(C, B, D)
+                .map(site -> script.getMachine(site).getData().wipeDisks())
+                .toList();
         declareLost(script, E, List.of(2, 3, 4));
         restarts.getFirst().run();
         script.runUntil(() -> script.getMachine(C).sumCounters().getOrDefault("copied_shards", 0L) > 0);
         Runnable restart = script.getMachine(A).getData().wipeDisks();
 
         moves.commitChange(MembershipChange.newBuilder().setDrain("c1"));
-        script.runUntil(() -> moves.getShard().getMemberIds(C) == successor.getData().getMemberId());
+        script.runUntil(
+                () -> moves.getShard().getMemberIds(C) == successor.getData().getMemberId());
         declareLost(script, E, List.of(1));
         restart.run();
         restarts.subList(1, restarts.size()).forEach(Runnable::run);

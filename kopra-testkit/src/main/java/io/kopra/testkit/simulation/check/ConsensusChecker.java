@@ -304,7 +304,8 @@ final class ConsensusChecker {
         long position = getVoter(memberId).commitPosition;
         HistoryNode rowsNode = keptRowsNode;
         Shard adoptedRecord = epochs.getAdoptedRecord(memberId);
-        List<VoterImage> sources = listVoters(ShardRecords.streamCopySourceIds(adoptedRecord).boxed().toList());
+        List<VoterImage> sources = listVoters(
+                ShardRecords.streamCopySourceIds(adoptedRecord).boxed().toList());
         if (record.getSnapshotEffectsCount() > 0) {
             for (VoterImage source : sources) {
                 if (source.hasRows && source.commitPosition > rowsNode.position && source.commitPosition < position) {
@@ -312,7 +313,8 @@ final class ConsensusChecker {
                 }
             }
         }
-        // A joiner that decided and went down may have been replaced. Its state was never served, but its rows must remain.
+        // A joiner that decided and went down may have been replaced. Its state was never served, but its rows must
+        // remain.
         HistoryNode decided = tree.getDurableEnd();
         if (adoptedRecord.getIsRecovering()
                 && decided.entry == null

@@ -274,7 +274,9 @@ final class ResponseChecker {
         return VersionChecker.isVersionRefusal(response)
                 && mayChangeTimers(request)
                 && (!response.getError().getMessage().isEmpty()
-                        || history.streamLaterDeletions(tree.getRoot()).findAny().isPresent());
+                        || history.streamLaterDeletions(tree.getRoot())
+                                .findAny()
+                                .isPresent());
     }
 
     /** The model does not know the effects of a commit that is no action. */

@@ -102,7 +102,10 @@ final class ShardEpochs {
                     && join.getFormerMemberId() != ShardRecords.NO_MEMBER
                     && join.getFormerMemberId() == ShardRecords.getVoterId(previous, join.getSite())
                     && ShardRecords.findBackfill(previous, join.getSite()) == null) {
-                postLossBackfills.add(Backfill.newBuilder().setSite(join.getSite()).setJoinEpoch(mapVersion).build());
+                postLossBackfills.add(Backfill.newBuilder()
+                        .setSite(join.getSite())
+                        .setJoinEpoch(mapVersion)
+                        .build());
             }
         }
     }

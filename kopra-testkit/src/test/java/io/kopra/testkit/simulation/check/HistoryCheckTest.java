@@ -156,7 +156,8 @@ class HistoryCheckTest {
     void rejectsVersionRefusalWithAnErasedMessageInAGroupThatWasNeverDeleted() {
         Call commit = submitCall(Request.newBuilder()
                 .setCommit(CommitRequest.newBuilder()
-                        .setTransactionId(ActionRegistry.encodeTransactionId(0, registry.allocateId()).bytes())));
+                        .setTransactionId(ActionRegistry.encodeTransactionId(0, registry.allocateId())
+                                .bytes())));
         Response.Builder refusal = Response.newBuilder();
         refusal.getErrorBuilder().setCode(ErrorCode.INVALID_REQUEST).setIsRetryable(true);
         assertViolates("false refusal", () -> answerCall(commit, refusal));

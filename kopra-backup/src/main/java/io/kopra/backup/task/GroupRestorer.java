@@ -27,6 +27,8 @@ import io.kopra.backup.storage.MemoryBudget;
 import io.kopra.client.CommitOutcome;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -50,8 +52,12 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
             RestoreChunk.Builder request = createRequest(settings.getTemplate(), chunk, receiverMarks)
                     .setChunkIndex(index)
                     .setIsLast(index == chunkCount - 1);
-            CommitOutcome.Committed outcome = client.executeCommit(
+            Supplier<CommitOutcome.Committed> commit = () -> client.executeCommit(
                     entry.getGroupId(), CommitRequest.newBuilder().setRestoreChunk(request));
+            CommitOutcome.Committed outcome = request.getIsLast()
+                    ? repeatWhileGroupAdvances(
+                            commit, () -> client.readHead(entry.getGroupId(), 0).getPosition())
+                    : commit.get();
             index = getNextChunkIndex(index, chunkCount, outcome);
             position = outcome.position();
         }
@@ -59,6 +65,28 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
                 .addGroups(
                         GroupEntry.newBuilder().setGroupId(entry.getGroupId()).setClientPosition(position))
                 .build();
+    }
+
+    /**
+     * A group answers its last chunk with OUTCOME_UNKNOWN until it has enqueued its staged messages, which takes one resend for
+     * each chunk of them. So {@code commit} fails only after a timeout in which {@code positionReader} shows no new position.
+     */
+    static CommitOutcome.Committed repeatWhileGroupAdvances(
+            Supplier<CommitOutcome.Committed> commit, LongSupplier positionReader) {
+        for (long previousPosition = -1; ; ) {
+            try {
+                return commit.get();
+            } catch (KopraException exception) {
+                if (exception.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+                    throw exception;
+                }
+                long position = positionReader.getAsLong();
+                if (position == previousPosition) {
+                    throw exception;
+                }
+                previousPosition = position;
+            }
+        }
     }
 
     /**

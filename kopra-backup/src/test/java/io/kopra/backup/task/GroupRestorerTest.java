@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.Counters;
+import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
 import io.kopra.api.RequestValidator;
@@ -19,7 +20,11 @@ import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
 import io.kopra.client.CommitOutcome.Committed;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GroupRestorerTest {
     private static final RestoreChunk TEMPLATE =
@@ -44,6 +49,24 @@ class GroupRestorerTest {
         Response shortened = Response.parseFrom(request.getTransactionRows(0).getValue());
         assertThat(shortened.getPosition()).isEqualTo(7);
         assertThat(shortened.getError().getCode()).isEqualTo(ErrorCode.CONDITION_FAILED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OUTCOME_UNKNOWN, 1, 1", "OUTCOME_UNKNOWN, 5, 5", "CONDITION_FAILED, 5, 0"})
+    void repeatsALastChunkWithAnUnknownOutcomeUntilItsGroupStopsAdvancing(
+            ErrorCode code, int lastPosition, int expectedRepeatCount) {
+        AtomicInteger attemptCount = new AtomicInteger();
+        KopraException failure = new KopraException(code, "test");
+        Supplier<Committed> commit = () -> {
+            attemptCount.incrementAndGet();
+            throw failure;
+        };
+
+        assertThatThrownBy(() -> GroupRestorer.repeatWhileGroupAdvances(
+                        commit, () -> Math.min(attemptCount.get(), lastPosition)))
+                .isSameAs(failure);
+
+        assertThat(attemptCount).hasValue(1 + expectedRepeatCount);
     }
 
     @Test

@@ -20,7 +20,7 @@ import java.util.Set;
 final class RestoredTimers {
     private RestoredTimers() {}
 
-    /** Throws {@link KopraException} if a timer of {@code chunk} is malformed, or repeats a key. */
+    /** Throws {@link KopraException} if a timer of {@code chunk} is malformed or repeats a key, or if the restore omits the timers. */
     static void stageTimers(RestoreChunk chunk, String groupId, EntryBuilder entry) {
         TimerRows layout = TimerRows.getStagingRows(entry.getContext().state());
         boolean hasEarlierTimers = entry.getState().hasStagedTimers();
@@ -33,6 +33,20 @@ final class RestoredTimers {
             }
             layout.createPuts(row.getKey(), timer).forEach(entry::addMutation);
             TimerEditor.summarizeTimer(timer, entry.getState().getStagedTimersBuilder());
+        }
+        if (chunk.getIsLast() && !entry.getState().hasStagedTimers()) {
+            checkBackupHasNoPendingTimer(chunk);
+        }
+    }
+
+    /** The {@code kopra} command of release 0.5.0 sends no {@code timer_rows}, even if its backup has some. */
+    private static void checkBackupHasNoPendingTimer(RestoreChunk lastChunk) {
+        GroupState backupState =
+                RestoredTransactions.parseInput(GroupState.parser(), lastChunk.getStoredState(), "stored_state");
+        if (backupState.getTimers().getNextDueMillis() != 0) {
+            throw new KopraException(
+                    ErrorCode.INVALID_REQUEST,
+                    "stored_state has a pending timer, but no chunk has timer_rows; restore with the command of the node's release");
         }
     }
 

@@ -228,7 +228,7 @@ final class RestoredTransactions {
                 .build();
     }
 
-    private static <T> T parseInput(Parser<T> parser, ByteString bytes, String fieldName) {
+    static <T> T parseInput(Parser<T> parser, ByteString bytes, String fieldName) {
         try {
             return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException exception) {

@@ -188,6 +188,16 @@ class TimerEditorTest {
     }
 
     @Test
+    void restoreThatOmitsThePendingTimersOfItsBackupIsRefused() {
+        commitChanges(createSchedule("a", 10));
+
+        Response response = group.restoreBackup(createBackup().clearTimerRows());
+
+        assertThat(response.getError().getMessage()).contains("no chunk has timer_rows");
+        assertThat(listTimers()).containsExactly("a@10");
+    }
+
+    @Test
     void malformedTimerRowIsRefused() {
         commitChanges(createSchedule("a", 10));
         for (ByteString value : List.of(ByteString.EMPTY, encodeText("\u0007"))) {

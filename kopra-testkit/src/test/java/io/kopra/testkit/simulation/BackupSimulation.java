@@ -253,7 +253,13 @@ final class BackupSimulation {
                 contents.clearMessages();
             }
             if (variant == Variant.DROPS_TIMERS) {
-                contents.clearTimerRows();
+                // A node refuses a restore without the timers that its stored_state has.
+                contents.clearTimerRows()
+                        .setStoredState(
+                                StoredMessages.parseMessage(GroupState.parser(), contents.getStoredState()).toBuilder()
+                                        .clearTimers()
+                                        .build()
+                                        .toByteString());
             }
             // Two chunks let transfers arrive between the replacement of the queues and that of the rows.
             commitChunk(groupId, contents);

@@ -14,11 +14,13 @@ import io.kopra.api.proto.Shard;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -103,6 +105,25 @@ class CutoverRollbackScenarioTest {
                 .isNull();
         moves.auditCluster();
         assertThat(script.readCount(groupId, C)).isEqualTo(3);
+    }
+
+    @Test
+    @KnownBug(name = "lost_map_sets_restored_voters_aside", failure = "the restored voters that keep their data")
+    void restoredVotersKeepTheirLaterCommitWhenALostMapReturns() {
+        copyCommitsToLearner(true).run();
+        script.awaitSettledMembers();
+        List<Integer> memberIds = voters.stream().map(voter -> voter.getData().getMemberId()).toList();
+        Runnable heal = script.addRule(LinkRule.isolateMachines(voters));
+        rollBackVoters();
+        script.commitWrites(A, List.of(groupId), 1);
+
+        heal.run();
+        script.runFor(25 * LEASE_NANOS);
+
+        assertThat(voters)
+                .filteredOn(voter -> memberIds.contains(voter.getData().getMemberId()))
+                .as("the restored voters that keep their data")
+                .isEqualTo(voters);
     }
 
     /** Returns the action that lets the cutover start. */

@@ -295,6 +295,30 @@ class ForcedStartScenarioTest {
         script.auditCluster();
     }
 
+    /** A has no proof of its disk, so with B down it may vote only on the operator's word, which named C and not B. */
+    @Test
+    void forcedNodeWhoseMajorityIsDownServesWithTheSkippedMemberAfterASecondForcedStart() {
+        ScriptedCluster script = startCluster(List.of(1, 1, 1));
+        script.createGroups(List.of(GROUP_ID));
+        script.commitWrite(A);
+        Runnable restartSkipped = script.getMachine(C).killProcess();
+        Runnable allowMapChanges = blockMapChanges(script);
+        forceStartAfterReboot(script, List.of(script.getMachine(A)));
+        Runnable restartMajority = script.getMachine(B).killProcess();
+        script.getMachine(B).getData().allowEviction();
+        restartSkipped.run();
+        allowMapChanges.run();
+        script.runFor(10 * LEASE_NANOS);
+        assertThat(script.submit(C, script.createWrite(GROUP_ID)).awaitResponse().hasError()).isTrue();
+
+        forceStartAfterReboot(script, List.of(script.getMachine(A)));
+
+        assertThat(script.readCount(GROUP_ID, C)).isPositive();
+        restartMajority.run();
+        script.awaitSettledMembers();
+        script.auditCluster();
+    }
+
     @Test
     void rolledBackNodeKeepsTheLastRowsUntilItIsForced() {
         ScriptedCluster script = startCluster(List.of(1, 1, 1));

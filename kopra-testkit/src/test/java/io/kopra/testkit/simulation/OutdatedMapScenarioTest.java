@@ -10,8 +10,11 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.Response;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.junit.KnownBug;
+import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.List;
@@ -73,6 +76,25 @@ class OutdatedMapScenarioTest {
 
         assertThat(replaced.subList(1, 3))
                 .allMatch(machine -> getStatus(machine).getState() == NodeState.EMPTY);
+    }
+
+    @Test
+    @KnownBug(name = "both_map_branches_accept_commits", failure = "the history that must survive")
+    void replacedNodesThatFormAMajorityCommitNothingWhileTheyAreCutOff() {
+        ScriptedCluster script = startCluster(1);
+        List<Machine> replaced = script.cluster.getMachines();
+        List<MachineData.Backup> oldDisks = replaced.stream().map(machine -> machine.getData().createBackup()).toList();
+        List<Runnable> restarts = Stream.of(A, B, C)
+                .map(site -> replaceMachine(script, script.getMachine(site), site + 1))
+                .toList();
+        script.addRule(LinkRule.isolateMachines(replaced));
+        replaced.forEach(machine -> machine.getData().restoreBackup(oldDisks.get(machine.getSite()), false).run());
+        restarts.forEach(Runnable::run);
+        script.runFor(10 * LEASE_NANOS);
+
+        Response response = script.submit(B, script.createWrite(ScriptedCluster.GROUP_ID)).awaitResponse();
+
+        assertThat(response.hasError()).isTrue();
     }
 
     private static ScriptedCluster startCluster(int nodesPerSite) {

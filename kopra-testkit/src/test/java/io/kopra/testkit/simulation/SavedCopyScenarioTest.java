@@ -22,6 +22,7 @@ import io.kopra.core.environment.Table;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.wire.Applied;
 import io.kopra.core.wire.StableNotice;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -304,6 +305,26 @@ class SavedCopyScenarioTest {
         script.auditCluster();
 
         assertThat(forked.listReportedCopies()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(name = "rebuild_during_outage_reports_copies", failure = "the reported copies")
+    void rebuildDuringAnOutageReportsNothing() {
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B, C));
+        commitWrites(A, 1);
+        script.runFor(LEASE_NANOS);
+        Runnable restartReturning = script.getMachine(C).killProcess();
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B));
+        commitWrites(A, 2);
+        script.runFor(LEASE_NANOS);
+
+        script.getMachine(B).getData().wipeDisks().run();
+        restartReturning.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        script.auditCluster();
+
+        assertThat(forked.listReportedCopies()).as("the reported copies").isEmpty();
     }
 
     /** C has answered B since its rollback, of which only A knows. B never learns that C has committed the entry. */

@@ -8,9 +8,11 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.SavedCopy;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,16 @@ class UnequalForkScenarioTest {
         if (cutsPower) {
             script.getMachine(A).cutPower().run();
         }
+        heal.run();
+
+        assertLostCommitsAreSaved(SavedCopy.Cause.UNVERIFIED_HISTORY);
+    }
+
+    @Test
+    @KnownBug(name = "fork_of_unequal_logs_goes_unnoticed", failure = "is in a saved copy")
+    void shorterSideIsSavedAlthoughItsShardHasANewGeneration() {
+        Runnable heal = forkGroup(List.of(B, C), 1, () -> commitWrites(B, 3));
+        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setDeclareRollback(true))).isNull();
         heal.run();
 
         assertLostCommitsAreSaved(SavedCopy.Cause.UNVERIFIED_HISTORY);

@@ -116,23 +116,27 @@ The checker now permits the loss again when a source adopts the eviction, down t
 
 - A running node reports the branch of a starting one as a conflict until it restarts, if a recovery's executor is lost before it has sent its map.
 - A forced node whose majority is down, and not empty, waits for it, and so do the peers that it skipped. Withdrawing is unsafe then: that majority may have chosen the eviction, and both sides would be rebuilt.
+  It would also gain nothing. The node has no proof of its disk, so without the command it waits for every voter, as after any reboot during an outage. A restart and a second `force-start` end the wait (`forcedNodeWhoseMajorityIsDownServes...`).
+- Restored voters that serve before a lost map returns set their later commits aside. They cannot wait for that map: to them, the rollback equals a power loss with the other nodes down ([the same argument](map-branches.md)).
+  The other side may have acknowledged commits too, so one side loses. Saving it by group instead of in `set-aside/` would need an export from a node that is no member; that was not built.
 - If a lost map has taken shards from all voters of another shard, all of them set their data aside, and that shard has no survivor.
+- By reading: in a forced start, a node whose site the lost entries have demoted drops its rows, so the group may go on from a full site's older ones. Only a recovery keeps them. Forced nodes decide independently, and each would promote another site under one history id.
 - A rollback can repeat a ballot, since incarnations are counted. Only the history ids tell its entries apart.
 
 ### Failing seeds
 
 With `-Dkopra.lossProbability=1`, none of the 1,500 seeds from 710,001 failed before shards moved through learners. Three of the 3,000 from 720,001 failed after that,
-with "Change reset tokens at select-map, ..." applied directly to 830ac85a. The last has not been traced.
+with "Change reset tokens at select-map, ..." applied directly to 830ac85a. 
 
 | Seed | Violation | Cause |
 |---|---|---|
 | 720349 | `membership convergence` | A group's current rows were lost; see below |
 | 720768 | `retention` | The checker. A rolled-back map has a higher version and an older record of the shard, which ended the exemption of a site that was still backfilling. The shard itself had lost one disk. The seed passes with only that change to `ShardEpochs` |
-| 722884 | `change list`: member 3 is not told of position 13 of g2 |
+| 722884 | `change list` | The checker; see below |
 
 722884 was an error of the checker. The reader had synced that position, and the leader reported it. A rollback then erased it, and a paused grantor handled the accept, the report and the
 reader's old lease request afterwards. The reply names the erased run, so the restarted reader drops it. The checker forgave this only if the grantor had synced before the reader's stop. It now also
-forgives an accept that the reader has synced itself, and the seed ends with no violation. |
+forgives an accept that the reader has synced itself, and the seed ends with no violation.
 
 ### Five seeds of 32,000
 

@@ -112,7 +112,8 @@ class CutoverRollbackScenarioTest {
     void restoredVotersKeepTheirLaterCommitWhenALostMapReturns() {
         copyCommitsToLearner(true).run();
         script.awaitSettledMembers();
-        List<Integer> memberIds = voters.stream().map(voter -> voter.getData().getMemberId()).toList();
+        List<Integer> memberIds =
+                voters.stream().map(voter -> voter.getData().getMemberId()).toList();
         Runnable heal = script.addRule(LinkRule.isolateMachines(voters));
         rollBackVoters();
         script.commitWrites(A, List.of(groupId), 1);

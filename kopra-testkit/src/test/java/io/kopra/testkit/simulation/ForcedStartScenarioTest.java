@@ -309,7 +309,10 @@ class ForcedStartScenarioTest {
         restartSkipped.run();
         allowMapChanges.run();
         script.runFor(10 * LEASE_NANOS);
-        assertThat(script.submit(C, script.createWrite(GROUP_ID)).awaitResponse().hasError()).isTrue();
+        assertThat(script.submit(C, script.createWrite(GROUP_ID))
+                        .awaitResponse()
+                        .hasError())
+                .isTrue();
 
         forceStartAfterReboot(script, List.of(script.getMachine(A)));
 

@@ -83,16 +83,21 @@ class OutdatedMapScenarioTest {
     void replacedNodesThatFormAMajorityCommitNothingWhileTheyAreCutOff() {
         ScriptedCluster script = startCluster(1);
         List<Machine> replaced = script.cluster.getMachines();
-        List<MachineData.Backup> oldDisks = replaced.stream().map(machine -> machine.getData().createBackup()).toList();
+        List<MachineData.Backup> oldDisks = replaced.stream()
+                .map(machine -> machine.getData().createBackup())
+                .toList();
         List<Runnable> restarts = Stream.of(A, B, C)
                 .map(site -> replaceMachine(script, script.getMachine(site), site + 1))
                 .toList();
         script.addRule(LinkRule.isolateMachines(replaced));
-        replaced.forEach(machine -> machine.getData().restoreBackup(oldDisks.get(machine.getSite()), false).run());
+        replaced.forEach(machine -> machine.getData()
+                .restoreBackup(oldDisks.get(machine.getSite()), false)
+                .run());
         restarts.forEach(Runnable::run);
         script.runFor(10 * LEASE_NANOS);
 
-        Response response = script.submit(B, script.createWrite(ScriptedCluster.GROUP_ID)).awaitResponse();
+        Response response =
+                script.submit(B, script.createWrite(ScriptedCluster.GROUP_ID)).awaitResponse();
 
         assertThat(response.hasError()).isTrue();
     }

@@ -58,7 +58,8 @@ class UnequalForkScenarioTest {
     @KnownBug(name = "fork_of_unequal_logs_goes_unnoticed", failure = "is in a saved copy")
     void shorterSideIsSavedAlthoughItsShardHasANewGeneration() {
         Runnable heal = forkGroup(List.of(B, C), 1, () -> commitWrites(B, 3));
-        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setDeclareRollback(true))).isNull();
+        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setDeclareRollback(true)))
+                .isNull();
         heal.run();
 
         assertLostCommitsAreSaved(SavedCopy.Cause.UNVERIFIED_HISTORY);

@@ -13,3 +13,6 @@ acknowledged messages of a group that was otherwise unchanged, and sent the back
 Any call commits such an entry in place of its own and is resent, so the restore, `cancel` or the next write finishes the group without the repository. A group of one chunk stages nothing.
 
 **Test.** `CancelledRestoreTest`. `BackupSimulation` restores every group in two chunks, so it stages all of its messages.
+
+**A regression of this fix.** All resends of the last chunk had to fit in one request's timeout, so `restore --all` failed with `OUTCOME_UNKNOWN` on a group with a large outbox.
+The script of [an earlier bug](old_backup_with_broadcasts_refused.md), with messages to 3,000 receivers, found it on a loaded machine. The restore now repeats that chunk while the group's position advances.

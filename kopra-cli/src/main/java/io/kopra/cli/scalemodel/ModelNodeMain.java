@@ -7,6 +7,7 @@ import io.kopra.bench.store.ModelNode.Mode;
 import io.kopra.bench.store.NodeSample;
 import io.kopra.bench.store.ScaleModel;
 import io.kopra.cli.scalemodel.ModelEnvironment.Conditions;
+import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.server.NodeProcess;
 import io.kopra.server.NodeServer;
 import io.kopra.server.config.NodeConfig;
@@ -34,6 +35,9 @@ public final class ModelNodeMain {
 
     private static final Duration STALL_POLL_INTERVAL = Duration.ofMillis(1);
 
+    /** Transaction ids expire by the wall clock, and a model day takes seconds. With the default, a run would delete almost none. */
+    private static final Duration DEDUPLICATION_WINDOW = Duration.ofSeconds(2);
+
     /** The only argument, in JSON. */
     record Launch(String dataDirectory, String address, ScaleModel model, Mode mode, Conditions conditions) {}
 
@@ -47,6 +51,7 @@ public final class ModelNodeMain {
         ModelEnvironment environment = new ModelEnvironment(launch.model(), launch.mode(), launch.conditions());
         NodeConfig config = NodeConfig.newBuilder(NODE_NAME, launch.address(), Path.of(launch.dataDirectory()))
                 .setStorageMemoryBytes(STORAGE_MEMORY_BYTES)
+                .setTiming(createTiming())
                 .build();
         NodeProcess.configureLibraries();
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> NodeProcess.haltProcess(failure));
@@ -62,6 +67,18 @@ public final class ModelNodeMain {
             }
         }
         System.exit(0);
+    }
+
+    private static Timing createTiming() {
+        Timing defaults = Timing.DEFAULT;
+        return new Timing(
+                defaults.leaseDuration(),
+                defaults.maxClockDrift(),
+                defaults.procedureTimeout(),
+                defaults.promotionDelay(),
+                defaults.replacementDelay(),
+                DEDUPLICATION_WINDOW,
+                defaults.scrubInterval());
     }
 
     private static StoreStatistics readStatistics(NodeServer server) {

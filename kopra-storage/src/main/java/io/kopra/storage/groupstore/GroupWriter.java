@@ -19,8 +19,8 @@ final class GroupWriter {
 
     private static final int MIN_ROWS_PER_TOMBSTONE = 3;
 
-    /** At most this part of the fold size stays in a delta after a fold. */
-    private static final double MAX_RETAINED_FRACTION = 0.5;
+    /** At most this part of the fold size stays in a delta after a fold. Every scan reads that delta, and a large one displaces many pages from the cache. */
+    private static final double MAX_RETAINED_FRACTION = 0.125;
 
     /** A fold rewrites a leaf for changes of at least this fraction of a page. */
     private static final double MIN_LEAF_CHANGE_FRACTION = 0.5;

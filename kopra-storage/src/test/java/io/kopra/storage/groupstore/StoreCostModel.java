@@ -9,6 +9,7 @@ import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.model.NodeSettings.Capacity;
 import io.kopra.storage.wal.WalDirectory;
 import io.kopra.storage.wal.WalFile;
 import java.io.IOException;
@@ -40,6 +41,7 @@ public final class StoreCostModel implements WalDirectory {
     private static final int LOADED_ROW_COUNT = 1_300;
     private static final int COMMITS_PER_PERIOD = 648;
     private static final int REAL_COMMITS_PER_CHECKPOINT = 75_000;
+    private static final int IDS_PER_RANGE_DELETE = Capacity.DEFAULT_IDS_PER_FLOOR_RISE;
     private static final int ACCOUNT = 0;
     private static final int CHANGES = 1;
     private static final int LOCATIONS = 2;
@@ -169,7 +171,7 @@ public final class StoreCostModel implements WalDirectory {
 
         private final Effects.Builder effects = Effects.newBuilder();
         private int deletedCount;
-        private int commitCount = random.nextInt(32);
+        private int commitCount = random.nextInt(IDS_PER_RANGE_DELETE);
 
         Group(ByteString key) {
             this.key = key;
@@ -188,8 +190,8 @@ public final class StoreCostModel implements WalDirectory {
                 }
             }
             putRow(TRANSACTIONS, ++commitCount, 60);
-            if (commitCount % 32 == 0) {
-                deleteRange(createKey(TRANSACTIONS, 0), createKey(TRANSACTIONS, commitCount - 32));
+            if (commitCount % IDS_PER_RANGE_DELETE == 0) {
+                deleteRange(createKey(TRANSACTIONS, 0), createKey(TRANSACTIONS, commitCount - IDS_PER_RANGE_DELETE));
             }
             commitEffects();
         }

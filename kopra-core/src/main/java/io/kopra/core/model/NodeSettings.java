@@ -67,14 +67,29 @@ public record NodeSettings(
      * @param maxRedoBytes the WAL bytes after which a changed group is written to the store; bounds restart time
      * @param watchHistoryBytes the size of the off-heap buffer of recent changes that watches resume from
      * @param maxRelayCount bounds the members to which this node sends a new map or a probe itself
+     * @param minIdsPerFloorRise the transaction ids that a group stores before it deletes expired ones
      */
     public record Capacity(
-            int maxCachedGroups, long maxBufferedBytes, long maxRedoBytes, int watchHistoryBytes, int maxRelayCount) {
+            int maxCachedGroups,
+            long maxBufferedBytes,
+            long maxRedoBytes,
+            int watchHistoryBytes,
+            int maxRelayCount,
+            int minIdsPerFloorRise) {
         /** Also the size of each relay's subtree at 1,024 members. */
         public static final int DEFAULT_RELAY_COUNT = 32;
 
+        /** Each delete makes the store fold the group, and a group keeps up to twice this many expired ids (journal/aged-store-tuning.md). */
+        public static final int DEFAULT_IDS_PER_FLOOR_RISE = 128;
+
         public Capacity(int maxCachedGroups, long maxBufferedBytes, long maxRedoBytes, int watchHistoryBytes) {
-            this(maxCachedGroups, maxBufferedBytes, maxRedoBytes, watchHistoryBytes, DEFAULT_RELAY_COUNT);
+            this(
+                    maxCachedGroups,
+                    maxBufferedBytes,
+                    maxRedoBytes,
+                    watchHistoryBytes,
+                    DEFAULT_RELAY_COUNT,
+                    DEFAULT_IDS_PER_FLOOR_RISE);
         }
 
         /** Returns the budget of each stage of the transfers between nodes. It has space for several of the largest rows. */

@@ -123,7 +123,11 @@ final class RunningNode implements Membership.Host {
                 recovered,
                 peerRecords,
                 isFirstRun ? 0 : nodeRecord.getMaxLeaseNanos(),
-                new Evaluator(runtime.settings().timing(), procedures, runtime.clusterVersion()::isAtLeast));
+                new Evaluator(
+                        runtime.settings().timing(),
+                        runtime.settings().capacity().minIdsPerFloorRise(),
+                        procedures,
+                        runtime.clusterVersion()::isAtLeast));
         listingCheckpoints = new HeaderCheckpoints(topology, replicas);
         membership = new Membership(
                 runtime,

@@ -50,9 +50,13 @@ public final class Evaluator {
     private final IntPredicate isVersionEnabled;
 
     /** {@code isVersionEnabled} is {@link ClusterVersionGate#isAtLeast}. */
-    public Evaluator(NodeSettings.Timing timing, ActiveProcedures procedures, IntPredicate isVersionEnabled) {
+    public Evaluator(
+            NodeSettings.Timing timing,
+            int minIdsPerFloorRise,
+            ActiveProcedures procedures,
+            IntPredicate isVersionEnabled) {
         this.isVersionEnabled = isVersionEnabled;
-        this.transactionRecords = new TransactionRecords(timing.deduplicationWindow());
+        this.transactionRecords = new TransactionRecords(timing.deduplicationWindow(), minIdsPerFloorRise);
         this.actionExecutor = new ActionExecutor(procedures);
     }
 

@@ -28,14 +28,15 @@ import org.jspecify.annotations.Nullable;
  * rise from the lower of the leader's and the client's clock, so no single step of either or both expires an id early.
  */
 final class TransactionRecords {
-    /** The floor rises only after this many ids, so that a rarely written group seldom pays for a range delete. */
-    static final int MIN_IDS_PER_FLOOR_RISE = 32;
-
     private static final int FLOOR_RISES_PER_WINDOW = 4;
 
     private final long windowMillis;
 
-    TransactionRecords(Duration deduplicationWindow) {
+    /** The floor rises only after this many ids, so that a rarely written group seldom pays for a range delete. */
+    private final int minIdsPerFloorRise;
+
+    TransactionRecords(Duration deduplicationWindow, int minIdsPerFloorRise) {
+        this.minIdsPerFloorRise = minIdsPerFloorRise;
         this.windowMillis = deduplicationWindow.toMillis();
     }
 
@@ -114,7 +115,7 @@ final class TransactionRecords {
 
     private void raiseFloor(long creationMillis, EntryBuilder entry) {
         GroupState.Builder state = entry.getState();
-        if (state.getRecentTransactionCount() < MIN_IDS_PER_FLOOR_RISE) {
+        if (state.getRecentTransactionCount() < minIdsPerFloorRise) {
             state.setRecentTransactionCount(state.getRecentTransactionCount() + 1);
             return;
         }

@@ -75,6 +75,7 @@ public final class TestGroup implements RowReader {
         };
         evaluator = new Evaluator(
                 NodeSettings.Timing.DEFAULT,
+                NodeSettings.Capacity.DEFAULT_IDS_PER_FLOOR_RISE,
                 new ActiveProcedures(_ -> Map.of(procedure.getName(), procedure), ProcedureState.getDefaultInstance()),
                 version -> version <= clusterVersion);
     }

@@ -77,6 +77,9 @@ public record ClusterSettings(
         return timing.leaseDuration().toNanos();
     }
 
+    /** Below the default, so that transaction ids expire in short runs. */
+    private static final int IDS_PER_FLOOR_RISE = 32;
+
     /** Returns settings that make eviction, spilling and WAL recycling frequent in most runs. */
     public static ClusterSettings drawSettings(SeededRandom random) {
         long leaseMillis = random.drawElement(List.of(500L, 1_000L, 2_000L, 2_000L));
@@ -94,7 +97,8 @@ public record ClusterSettings(
                 random.drawLogUniform(64 << 10, 16 << 20),
                 random.drawLogUniform(512, 1 << 20),
                 (int) random.drawLogUniform(2 << 10, 256 << 10),
-                random.drawElement(List.of(2, 3, Capacity.DEFAULT_RELAY_COUNT, Capacity.DEFAULT_RELAY_COUNT)));
+                random.drawElement(List.of(2, 3, Capacity.DEFAULT_RELAY_COUNT, Capacity.DEFAULT_RELAY_COUNT)),
+                IDS_PER_FLOOR_RISE);
         int maxSegmentBytes = WalFile.BLOCK_BYTES << random.nextInt(2, 6);
         WalSettings wal = new WalSettings(2 * WalFile.BLOCK_BYTES, maxSegmentBytes, 4L * maxSegmentBytes);
         long leaseNanos = lease.toNanos();

@@ -1,6 +1,7 @@
 package io.kopra.client;
 
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the queue of a {@link RequestWindow}, and tells a burst from an overload. The queue of a failover or a pause shrinks
@@ -10,15 +11,10 @@ import java.util.concurrent.TimeUnit;
 final class Backlog {
     private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** A growing queue is an overload at this age if it needs {@link #LONG_DRAIN_NANOS}. */
     private static final long MIN_OVERLOAD_AGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    private static final long LONG_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(4);
-
-    /** At this age, which covers a restarted node's warm-up, {@link #SHORT_DRAIN_NANOS} suffices. */
-    private static final long MAX_BURST_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-    private static final long SHORT_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** The fraction of its timeout that the first request has waited in any overload. */
+    private static final double MIN_OVERLOAD_WAIT_FRACTION = 0.25;
 
     /** An overload ends after this time without a refusal. */
     private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -26,7 +22,7 @@ final class Backlog {
     /** A caller with no more concurrent calls is never refused, and so gets its whole timeout. */
     private static final int MIN_REFUSED_SIZE = 256;
 
-    private long startNanos;
+    private final double earlierAnswersPerSecond; private long startNanos;
     private long sampleNanos;
     private int arrivalCount;
     private int answerCount;
@@ -36,7 +32,8 @@ final class Backlog {
     private boolean isOverloaded;
     private long overloadEndNanos;
 
-    Backlog(long nowNanos) {
+    /** {@code earlierAnswersPerSecond} is the rate before the window became limited. */
+Backlog(long nowNanos, double earlierAnswersPerSecond) { this.earlierAnswersPerSecond = earlierAnswersPerSecond;
         startNanos = nowNanos;
         sampleNanos = nowNanos;
     }
@@ -67,8 +64,12 @@ final class Backlog {
         return arrivalsPerSecond / Math.max(1, answersPerSecond);
     }
 
-    /** Called once per tick, with the numbers of waiting and of outstanding requests. Their sum is constant in a closed loop. */
-    void recordSize(int size, int outstandingCount, long lastRefusalNanos, long nowNanos) {
+    /**
+     * Called once per tick, with the numbers of waiting and of outstanding requests. Their sum is constant in a closed loop.
+     *
+     * @param firstDeadline that of the first waiting request, or null if {@code size} is 0
+     */
+    void recordSize(int size, int outstandingCount, @Nullable Deadline firstDeadline, long lastRefusalNanos, long nowNanos) {
         isOverloaded &= nowNanos - overloadEndNanos < 0;
         if (size == 0 && !isOverloaded && nowNanos - lastRefusalNanos > SAMPLE_NANOS) {
             startNanos = nowNanos;
@@ -83,18 +84,27 @@ final class Backlog {
         sampleNanos = nowNanos;
         arrivalCount = 0;
         answerCount = 0;
-        long ageNanos = nowNanos - startNanos;
+        
         boolean isGrowing = size + outstandingCount > maxSize + maxSize / 20;
         // Without a refusal, the queue grows only because the window has yet to open.
         if (isGrowing
                 && nowNanos - lastRefusalNanos <= elapsedNanos
-                && ageNanos >= MIN_OVERLOAD_AGE_NANOS
-                && estimateDrainNanos(size + outstandingCount)
-                        >= (ageNanos >= MAX_BURST_AGE_NANOS ? SHORT_DRAIN_NANOS : LONG_DRAIN_NANOS)) {
+                && nowNanos - startNanos >= MIN_OVERLOAD_AGE_NANOS && firstDeadline != null && exceedsMaxWait(firstDeadline, size + outstandingCount, nowNanos)) {
             isOverloaded = true;
             overloadEndNanos = nowNanos + RECOVERY_NANOS;
         }
         maxSize = isGrowing ? size + outstandingCount : maxSize;
+    }
+
+    /**
+     * Allows half of the timeout unless the demand has risen far above the node's earlier rate. Its present rate alone would mislead
+     * while it recompiles its code, as when a site fails or returns (journal/outage-cost.md).
+     */
+    private boolean exceedsMaxWait(Deadline firstDeadline, int size, long nowNanos) {
+        long waitNanos = nowNanos - firstDeadline.startNanos();
+        long drainNanos = Math.min(estimateDrainNanos(size), (long) (size * 1e9 / Math.max(1, earlierAnswersPerSecond)));
+        return waitNanos >= MIN_OVERLOAD_WAIT_FRACTION * firstDeadline.timeoutNanos()
+                && waitNanos + Math.max(waitNanos, drainNanos) >= firstDeadline.timeoutNanos();
     }
 
     /** Returns whether a request that waits among {@code size} others is too old to be worth serving in an overload. */

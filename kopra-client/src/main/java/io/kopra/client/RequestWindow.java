@@ -49,7 +49,7 @@ final class RequestWindow {
     private final Consumer<Operation> onResume;
     private final Consumer<Operation> onFinish;
     private final Deque<Operation> waitingOperations = new ArrayDeque<>();
-    private double limit = Double.POSITIVE_INFINITY;
+    private final RateMeter answerRate = new RateMeter(); private double limit = Double.POSITIVE_INFINITY;
     private int outstandingCount;
 
     /** The maximum in this tick. The refusals of a batch may follow its answers, when few requests are outstanding. */
@@ -59,7 +59,7 @@ final class RequestWindow {
     private long lastAnswerNanos;
     private boolean wasNodeStalled;
     /** Replaced whenever the window becomes limited. */
-    private Backlog backlog = new Backlog(0);
+    private Backlog backlog = new Backlog(0, 0);
 
     /** A refused request keeps its slot until the next tick, which bounds the rate of immediate refusals. */
     private int tickRefusalCount;
@@ -108,7 +108,7 @@ final class RequestWindow {
         if (isRefusal) {
             lowerLimit(nowNanos);
         } else if (step == RetryState.Step.FINISH) {
-            lastAnswerNanos = nowNanos;
+            lastAnswerNanos = nowNanos; answerRate.countEvent(nowNanos);
             if (isLimited()) {
                 backlog.countAnswer();
                 limit += Math.max(minIncrease, computeIncrease(nowNanos));
@@ -142,7 +142,8 @@ final class RequestWindow {
         // Resuming comes last. Otherwise the oldest retries would take the free slots in every tick, and never end.
         tickRefusalCount = 0;
         resumeOperations();
-        backlog.recordSize(waitingOperations.size(), outstandingCount, lastRefusalNanos, nowNanos);
+        Operation first = waitingOperations.peekFirst();
+backlog.recordSize(waitingOperations.size(), outstandingCount, first == null ? null : first.deadline, lastRefusalNanos, nowNanos);
         if (waitingOperations.isEmpty() && !backlog.isOverloaded() && nowNanos - lastRefusalNanos > RECOVERY_NANOS) {
             removeLimit();
         }
@@ -164,7 +165,7 @@ final class RequestWindow {
                 ? Math.max(1, Math.min((nowNanos - lastRefusalNanos) / TICK_NANOS, MAX_TICKS_PER_DECREASE))
                 : 1;
         if (!isLimited()) {
-            backlog = new Backlog(nowNanos);
+            backlog = new Backlog(nowNanos, answerRate.getRatePerSecond());
             tickStartLimit = limit;
             maxOutstandingCount = outstandingCount;
         }

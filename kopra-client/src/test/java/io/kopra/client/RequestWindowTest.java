@@ -86,6 +86,33 @@ class RequestWindowTest {
     }
 
     @Test
+    void refusesNothingWhileTheNodeRecompilesForFourSeconds() { int arrivalsPerTick = CAPACITY_PER_TICK * 8 / 10; runTicks(2 * TICKS_PER_SECOND, arrivalsPerTick, CAPACITY_PER_TICK); runTicks(4 * TICKS_PER_SECOND, arrivalsPerTick, CAPACITY_PER_TICK / 5);
+        runTicks(30 * TICKS_PER_SECOND, arrivalsPerTick, CAPACITY_PER_TICK);
+
+        assertThat(finishedOperations).isEmpty();
+        assertThat(window.isLimited()).isFalse();
+    }
+
+    @Test
+    void refusesNothingInAMildOverloadOfTwentySeconds() {
+        runTicks(20 * TICKS_PER_SECOND, CAPACITY_PER_TICK * 11 / 10, CAPACITY_PER_TICK);
+        runTicks(20 * TICKS_PER_SECOND, CAPACITY_PER_TICK / 2, CAPACITY_PER_TICK);
+
+        assertThat(finishedOperations).isEmpty();
+        assertThat(window.isLimited()).isFalse();
+    }
+
+    @Test
+    void shortensTheQueueOfAMildOverloadBeforeAnyRequestTimesOut() {
+        runTicks(70 * TICKS_PER_SECOND, CAPACITY_PER_TICK * 11 / 10, CAPACITY_PER_TICK);
+        assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofSeconds(6));
+
+        maxLatencyNanos = 0;
+        runTicks(10 * TICKS_PER_SECOND, CAPACITY_PER_TICK * 11 / 10, CAPACITY_PER_TICK);
+        assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
     void refusesNothingOfAClosedLoop() {
         int concurrency = 2 * TICKS_PER_SECOND * CAPACITY_PER_TICK;
         for (int tick = 0, startedCount = 0; tick < 20 * TICKS_PER_SECOND; tick++) {

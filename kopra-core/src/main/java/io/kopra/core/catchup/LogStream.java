@@ -41,8 +41,11 @@ public final class LogStream {
     /** Under light load, the standby ends in so many ticks. The steps stop if the repairs on demand end the light load. */
     private static final int LIGHT_RETURN_TICKS = 4;
 
-    /** The stream is due after twice the length of the outage, but within these bounds: 30 and 200 s by default. */
-    private static final int MIN_SCHEDULE_LEASES = 15;
+    /**
+     * The stream is due after the length of the outage, but within these bounds: 10 and 200 s by default. Each second of a standby adds a
+     * second of writes to the stream, and costs the peers as much as the outage did (journal/outage-cost.md).
+     */
+    private static final int MIN_SCHEDULE_LEASES = 5;
 
     private static final int MAX_SCHEDULE_LEASES = 100;
 
@@ -199,7 +202,7 @@ public final class LogStream {
         long leaseNanos = runtime.intervals().leaseNanos();
         double elapsedFraction = (double) (runtime.getNowNanos() - startNanos)
                 / Math.clamp(
-                        2 * (startNanos - caughtUpNanos),
+                        startNanos - caughtUpNanos,
                         MIN_SCHEDULE_LEASES * leaseNanos,
                         MAX_SCHEDULE_LEASES * leaseNanos);
         return elapsedFraction * elapsedFraction;

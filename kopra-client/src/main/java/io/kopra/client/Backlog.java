@@ -22,7 +22,8 @@ final class Backlog {
     /** A caller with no more concurrent calls is never refused, and so gets its whole timeout. */
     private static final int MIN_REFUSED_SIZE = 256;
 
-    private final double earlierAnswersPerSecond; private long startNanos;
+    private final double earlierAnswersPerSecond;
+    private long startNanos;
     private long sampleNanos;
     private int arrivalCount;
     private int answerCount;
@@ -33,7 +34,8 @@ final class Backlog {
     private long overloadEndNanos;
 
     /** {@code earlierAnswersPerSecond} is the rate before the window became limited. */
-Backlog(long nowNanos, double earlierAnswersPerSecond) { this.earlierAnswersPerSecond = earlierAnswersPerSecond;
+    Backlog(long nowNanos, double earlierAnswersPerSecond) {
+        this.earlierAnswersPerSecond = earlierAnswersPerSecond;
         startNanos = nowNanos;
         sampleNanos = nowNanos;
     }
@@ -69,7 +71,8 @@ Backlog(long nowNanos, double earlierAnswersPerSecond) { this.earlierAnswersPerS
      *
      * @param firstDeadline that of the first waiting request, or null if {@code size} is 0
      */
-    void recordSize(int size, int outstandingCount, @Nullable Deadline firstDeadline, long lastRefusalNanos, long nowNanos) {
+    void recordSize(
+            int size, int outstandingCount, @Nullable Deadline firstDeadline, long lastRefusalNanos, long nowNanos) {
         isOverloaded &= nowNanos - overloadEndNanos < 0;
         if (size == 0 && !isOverloaded && nowNanos - lastRefusalNanos > SAMPLE_NANOS) {
             startNanos = nowNanos;
@@ -84,12 +87,14 @@ Backlog(long nowNanos, double earlierAnswersPerSecond) { this.earlierAnswersPerS
         sampleNanos = nowNanos;
         arrivalCount = 0;
         answerCount = 0;
-        
+
         boolean isGrowing = size + outstandingCount > maxSize + maxSize / 20;
         // Without a refusal, the queue grows only because the window has yet to open.
         if (isGrowing
                 && nowNanos - lastRefusalNanos <= elapsedNanos
-                && nowNanos - startNanos >= MIN_OVERLOAD_AGE_NANOS && firstDeadline != null && exceedsMaxWait(firstDeadline, size + outstandingCount, nowNanos)) {
+                && nowNanos - startNanos >= MIN_OVERLOAD_AGE_NANOS
+                && firstDeadline != null
+                && exceedsMaxWait(firstDeadline, size + outstandingCount, nowNanos)) {
             isOverloaded = true;
             overloadEndNanos = nowNanos + RECOVERY_NANOS;
         }
@@ -102,7 +107,8 @@ Backlog(long nowNanos, double earlierAnswersPerSecond) { this.earlierAnswersPerS
      */
     private boolean exceedsMaxWait(Deadline firstDeadline, int size, long nowNanos) {
         long waitNanos = nowNanos - firstDeadline.startNanos();
-        long drainNanos = Math.min(estimateDrainNanos(size), (long) (size * 1e9 / Math.max(1, earlierAnswersPerSecond)));
+        long drainNanos =
+                Math.min(estimateDrainNanos(size), (long) (size * 1e9 / Math.max(1, earlierAnswersPerSecond)));
         return waitNanos >= MIN_OVERLOAD_WAIT_FRACTION * firstDeadline.timeoutNanos()
                 && waitNanos + Math.max(waitNanos, drainNanos) >= firstDeadline.timeoutNanos();
     }

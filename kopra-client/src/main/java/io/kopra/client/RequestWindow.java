@@ -49,7 +49,8 @@ final class RequestWindow {
     private final Consumer<Operation> onResume;
     private final Consumer<Operation> onFinish;
     private final Deque<Operation> waitingOperations = new ArrayDeque<>();
-    private final RateMeter answerRate = new RateMeter(); private double limit = Double.POSITIVE_INFINITY;
+    private final RateMeter answerRate = new RateMeter();
+    private double limit = Double.POSITIVE_INFINITY;
     private int outstandingCount;
 
     /** The maximum in this tick. The refusals of a batch may follow its answers, when few requests are outstanding. */
@@ -108,7 +109,8 @@ final class RequestWindow {
         if (isRefusal) {
             lowerLimit(nowNanos);
         } else if (step == RetryState.Step.FINISH) {
-            lastAnswerNanos = nowNanos; answerRate.countEvent(nowNanos);
+            lastAnswerNanos = nowNanos;
+            answerRate.countEvent(nowNanos);
             if (isLimited()) {
                 backlog.countAnswer();
                 limit += Math.max(minIncrease, computeIncrease(nowNanos));
@@ -143,7 +145,12 @@ final class RequestWindow {
         tickRefusalCount = 0;
         resumeOperations();
         Operation first = waitingOperations.peekFirst();
-backlog.recordSize(waitingOperations.size(), outstandingCount, first == null ? null : first.deadline, lastRefusalNanos, nowNanos);
+        backlog.recordSize(
+                waitingOperations.size(),
+                outstandingCount,
+                first == null ? null : first.deadline,
+                lastRefusalNanos,
+                nowNanos);
         if (waitingOperations.isEmpty() && !backlog.isOverloaded() && nowNanos - lastRefusalNanos > RECOVERY_NANOS) {
             removeLimit();
         }

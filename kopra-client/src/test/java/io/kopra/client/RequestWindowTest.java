@@ -86,7 +86,10 @@ class RequestWindowTest {
     }
 
     @Test
-    void refusesNothingWhileTheNodeRecompilesForFourSeconds() { int arrivalsPerTick = CAPACITY_PER_TICK * 8 / 10; runTicks(2 * TICKS_PER_SECOND, arrivalsPerTick, CAPACITY_PER_TICK); runTicks(4 * TICKS_PER_SECOND, arrivalsPerTick, CAPACITY_PER_TICK / 5);
+    void refusesNothingWhileTheNodeRecompilesForFourSeconds() {
+        int arrivalsPerTick = CAPACITY_PER_TICK * 8 / 10;
+        runTicks(2 * TICKS_PER_SECOND, arrivalsPerTick, CAPACITY_PER_TICK);
+        runTicks(4 * TICKS_PER_SECOND, arrivalsPerTick, CAPACITY_PER_TICK / 5);
         runTicks(30 * TICKS_PER_SECOND, arrivalsPerTick, CAPACITY_PER_TICK);
 
         assertThat(finishedOperations).isEmpty();

@@ -40,6 +40,14 @@ public enum BudgetClass {
         return this != DELIVERY && this != NOTIFICATION;
     }
 
+    /** Returns the class of this read if another site than the home serves its group. Any other class stays the same. */
+    public BudgetClass selectReadClass(boolean isAtServingSite) {
+        if (this != HOME_READ && this != REMOTE_READ) {
+            return this;
+        }
+        return isAtServingSite ? HOME_READ : REMOTE_READ;
+    }
+
     long computeBudgetMicros(long homeRoundTripMicros, long majorityRoundTripMicros) {
         return homeRoundTripCount * homeRoundTripMicros
                 + majorityRoundTripCount * majorityRoundTripMicros

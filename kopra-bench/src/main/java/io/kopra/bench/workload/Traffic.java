@@ -115,13 +115,15 @@ public final class Traffic {
         recorder.beginTransaction(budgetClass);
         ServingSites servingSites = budgetSites;
         int budgetSite = servingSites == null ? homeSite : servingSites.getServingSite(groupId, homeSite);
+        BudgetClass servedClass =
+                budgetSite == homeSite ? budgetClass : budgetClass.selectReadClass(clientSite == budgetSite);
         return new Arrival(
                 operation,
                 arrivalNanos,
                 clientSite,
                 homeSite,
                 budgetClass,
-                getTopology(groupId).computeBudgetMicros(budgetClass, clientSite, budgetSite),
+                getTopology(groupId).computeBudgetMicros(servedClass, clientSite, budgetSite),
                 groupId);
     }
 

@@ -34,6 +34,9 @@ class MeasurementTest {
                         .mapToLong(site -> topology.computeBudgetMicros(BudgetClass.WRITE, site, site) / 1_000 - 25))
                 .containsExactly(40L, 35L, 40L, 45L, 65L);
         assertThat(topology.computeBudgetMicros(BudgetClass.HOME_READ, 0, 0)).isEqualTo(25_000);
+        assertThat(BudgetClass.HOME_READ.selectReadClass(false)).isEqualTo(BudgetClass.REMOTE_READ);
+        assertThat(BudgetClass.REMOTE_READ.selectReadClass(true)).isEqualTo(BudgetClass.HOME_READ);
+        assertThat(BudgetClass.WRITE.selectReadClass(true)).isEqualTo(BudgetClass.WRITE);
         assertThat(topology.computeBudgetMicros(BudgetClass.CONTENDED_OPTIMISTIC, 4, 0))
                 .isEqualTo((2 * 90 + 2 * 40 + 25) * 1_000);
     }

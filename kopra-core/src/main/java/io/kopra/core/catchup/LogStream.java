@@ -202,9 +202,7 @@ public final class LogStream {
         long leaseNanos = runtime.intervals().leaseNanos();
         double elapsedFraction = (double) (runtime.getNowNanos() - startNanos)
                 / Math.clamp(
-                        startNanos - caughtUpNanos,
-                        MIN_SCHEDULE_LEASES * leaseNanos,
-                        MAX_SCHEDULE_LEASES * leaseNanos);
+                        startNanos - caughtUpNanos, MIN_SCHEDULE_LEASES * leaseNanos, MAX_SCHEDULE_LEASES * leaseNanos);
         return elapsedFraction * elapsedFraction;
     }
 

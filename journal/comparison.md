@@ -127,4 +127,44 @@ Each store had 1,000 clients, 30 s of warm-up and 15 s of measurement. Every run
 Kopra's five JVMs were probably still compiling in both, since its warm-ups gave only 1,619 and 624; that was not profiled. It also needs several times this rate to fill its batches.
 
 PostgreSQL's primary used nearly 90% of its CPU, about 650 µs for each commit. So it will be limited by one server's cores, and the figure per core is the one to compare.
-A run on the default 20 idle cores remains to be done.
+
+## Three stores on an idle machine
+
+One 32-vCPU machine ran the sweeps and then three rounds of Kopra, etcd and PostgreSQL, within 17 minutes. [docs/comparison.md](../docs/comparison.md#throughput) has the rounds.
+Each peer then ran with its best step per core. Kopra's 8,000 clients came from the earlier series.
+
+| Sweep, steps of 5 s | Clients | Commits per core-second | Commits a second |
+|---|---|---|---|
+| etcd | 2,000; 4,000; 8,000 | 1,412; 905; 1,070 | 8,976; 6,832; 9,209 |
+| PostgreSQL, `commit_delay = 0` | 500; 1,000; 2,000 | 2; 793; 585 | 6; 2,580; 1,809 |
+| PostgreSQL, `commit_delay = 2000` | 500; 1,000; 2,000 | 1,746; 1,003; 1,835 | 4,604; 3,114; 4,865 |
+
+- The host withheld 4 cores in etcd's second step, and 0.9 in its third. Earlier sweeps had steps of up to 1,733, against which Kopra's median would be 3.4 times.
+- **PostgreSQL collapsed in two of three rounds,** to 69 and 2 commits a second, with 3,300 aborts a second and a primary at 100% CPU. The query plans use the indexes.
+  The aborts can only be the `lock_timeout` of 50 ms, which was added for the busy mailbox and had never run at saturation: with so few commits, hardly any version was stale.
+  That timeout covers every heavyweight lock, so I infer that the backends timed out in the queue for extending a table. It was an error of the harness, and `compare.sh` now sets no timeout.
+- Kopra used 7 to 8.4 of its 15 cores, so its closed loop was limited by latency. With five full copies it used 11.5 and committed far less, which is a larger loss than the third of the first series. It was not profiled.
+
+## Latencies and YCSB of release 0.2.0 and earlier
+
+Latencies are the p50 in ms at 100 operations a second, as the range over the five client sites.
+
+| Store | Read, then commit | Linearizable read | Commits a second on one mailbox, of 500 offered |
+|---|---|---|---|
+| Kopra | 116 to 176 | 37 to 67 | 22 |
+| etcd | 77 to 299 | 37 to 177 | 14 |
+| MongoDB | 102 to 346 | 59 to 137 | 5 |
+| Cassandra | 119 to 209 | 39 to 69 | 0 |
+
+The driver uses neither of Kopra's latency features: its clients are not at their mailbox's home, and it retries optimistic
+transactions instead of calling a procedure.
+
+Five sites and YCSB shared 6 vCPUs of a busy AMD EPYC virtual machine, with the client and every home at site `a`, whose
+majority is 40 ms away. Keys are Zipfian, and records have ten fields of 100 B. The workloads ran in rotation, three times
+for 20 s each, with no error and with every read verified. Latencies are p50 / p99 in ms, the median of the three runs.
+
+| Workload | Operations a second | Read | Update | Read, then update |
+|---|---|---|---|---|
+| A: 50% updates | 9,002 (8,698 to 9,142) | 3.3 / 17 | 46 / 62 | |
+| B: 5% updates | 20,022 (19,520 to 20,756) | 8.8 / 21 | 53 / 69 | |
+| F: 50% read-modify-write | 8,101 (7,965 to 8,188) | 3.8 / 17 | 47 / 63 | 51 / 77 |

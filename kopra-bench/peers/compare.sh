@@ -12,6 +12,8 @@ done
 output_directory=$(mktemp -d)
 trap 'rm -rf "$output_directory"' EXIT
 export DRIVER_OPTIONS="-DlatencyRunCount=0 -DrunCount=1 ${DRIVER_OPTIONS:-}"
+# Only the busy mailbox needs PostgreSQL's lock_timeout. On a saturated primary it can abort every commit (journal/comparison.md).
+export LOCK_TIMEOUT_MILLIS=${LOCK_TIMEOUT_MILLIS:-0}
 
 for ((round = 1; round <= ${ROUND_COUNT:-3}; round++)); do
     for store in "$@"; do

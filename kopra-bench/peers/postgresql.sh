@@ -24,9 +24,9 @@ shared_buffers = ${SHARED_BUFFERS:-8GB}
 wal_buffers = 64MB
 max_wal_size = 4GB
 wal_keep_size = 1GB
-commit_delay = ${COMMIT_DELAY_MICROS:-1000}
+commit_delay = ${COMMIT_DELAY_MICROS:-2000}
 synchronous_standby_names = 'ANY 2 (*)'
-lock_timeout = 50ms
+lock_timeout = ${LOCK_TIMEOUT_MILLIS:-50}
 jit = off
 END
 

@@ -284,3 +284,82 @@ The ranges are of the medians of six series.
 
 The slowest times equal a commit plus the longest pause, 0.2 s for each MB. Probably the host made the other writes late, so the pause gained
 them nothing. It was not repeated on an idle machine.
+
+## Figures from before value separation
+
+These were the manual's figures until release 0.6.0. Those builds kept all values in their leaves, and the data was fresh. [store-writes.md](store-writes.md#results) names the builds.
+
+### Ten million mailboxes
+
+```sh
+./kopra cluster start --directory /tmp/cluster --sites 1 --node-memory 4096
+export KOPRA_CONFIG=/tmp/cluster/client.yaml KOPRA_CLI_JAVA_OPTIONS=-Xmx16g
+./kopra bench mail --groups 10000000 --median-messages 1 --group-prefix s- --duration 0 --verify-unwritten 0.001
+./kopra bench mail --groups 600000 --median-messages 1 --group-prefix s- --reuse-groups --rate 20000 --warmup 0 --duration 60
+```
+
+The cluster has one site, so these are the costs of one full replica. The node and the generator shared eight cores.
+
+| Measure | Result |
+|---|---|
+| Load time | 230 s |
+| Disk space after the load | 11.1 GiB of pages, 0.7 GiB in RocksDB and 0.5 GiB of WAL |
+| Highest resident memory during the load; live heap after it | 3,969 MiB; 99 MiB |
+| From `cluster restart` to `/ready` on four cores, after SIGKILL under that traffic and with a cold page cache | 8.1, 4.4 and 6.7 s |
+
+`--node-memory` sizes the heap and the store's cache, and is not a limit. The JVM itself, direct buffers and what malloc retains take
+several hundred MiB more than those two, so a small node can exceed its setting.
+
+A restart's time follows the WAL that must be replayed, up to 512 MiB, and the number of groups in it, whose headers are read.
+
+### Beyond memory
+
+```sh
+kopra bench mail --rate 40000 --groups 75000 --median-messages 250
+```
+
+Five sites had one four-core server each. A server held 7 to 17 GiB of files, or 10 to 24 GiB of rows. Another process took so much memory that the node and the page
+cache together had 2.1 to 4.7 GiB: the rows were about 5 times that, and the files 3.3 to 3.8 times.
+
+| | In memory: default settings and mailboxes | Beyond memory |
+|---|---|---|
+| Transactions per server core-second | 8,204 | 6,285, or 77% |
+| In budget: all transactions; writes | 99.89%; 99.46% | 98.92%; 94.25% |
+
+No request failed, and all answers were right. No mailbox had more than a few MB.
+
+### The store alone
+
+The store applies the rows of `kopra-mail`, and serves the reads of a third of the groups. Times are CPU for one commit and its reads on three replicas, cleaning and compaction included.
+Where the memory is given, reads bypass the page cache. Each run was paired with one of release 0.1.0, whose figures are in parentheses.
+
+| Data set | µs | KB written for each commit, without the WAL | File bytes for each byte of rows |
+|---|---|---|---|
+| 150,000 small mailboxes, in memory | 56, 59, 60 (106, 121, 104) | 1.4 (0.7) | 0.84 (0.70) |
+| 9,000 mailboxes with 7.8 GiB, in 256 MiB | 85, 100, 101 (129, 131, 156) | 1.5 (0.5 to 0.7) | 0.77 (0.64) |
+| One group of 2.4 GiB, in 64 MiB | 88, 105 (71, 69) | 1.4 (0.4) | 0.84 (0.63) |
+| As many deletes as deliveries, uniform over all messages, in 24 MiB | 197, 190 (206, 202) | 5.6 (1.2) | 0.85 (0.84) |
+
+The target of 70 µs for the second data set is missed. Message bodies compress 2:1.
+
+### Other key layouts
+
+One node with `--node-memory 1024` shared four cores with a client. It held 4,000 groups with 0.9 to 1.4 GiB of rows. Of 8,000 requests a second, half were commits,
+a quarter read one row and a quarter a page of 20. Release 0.1.0 is again in parentheses.
+
+| Layout | Node CPU for each request, µs | File bytes for each byte of rows |
+|---|---|---|
+| 1 KB rows, appended | 118 (135) | 0.62 (0.57) |
+| 40 series of 8-byte values, under 97-byte keys | 114 (134) | 0.32 (0.13) |
+| A queue of 200-byte rows, read and deleted at its head | 96 (111) | 0.94, and 0.81 after two idle minutes (0.85) |
+| 200-byte rows under random keys, with as many deletes as inserts | 135 (165) | 2.0, and 0.85 after two idle minutes (0.89) |
+
+The excess under traffic is the [garbage of the last two minutes](../docs/storage.md#disk-space). It follows the write rate, and not the size of the data.
+
+### Deletes
+
+| Trial | Result |
+|---|---|
+| 50 scans a second of a 50-row page, after the 100,000 rows before it were deleted by key, 100 in each commit | The median is 1.04 ms, against 0.98 before. In the first 10 s, 8 of 500 took 10 to 29 ms. The p99 of another group's commits was 5.0 ms, against 3.7 |
+| Delete every group of a 628 MiB store | 1 MiB remains after 60 s |
+| `kopra node erase-deleted` on five sites, after deleting 80 MiB | 8 s. A marker from the rows was in 54 files before, and in none after |

@@ -187,6 +187,21 @@ No client could see the first state, so the checker was wrong to require it. It 
 The seed also showed that a replaced joiner stopped being a source. If its own source had been destroyed and not yet declared lost, it deleted the last rows.
 A live joiner now stays a source (`recoveryKeepsTheRowsOfAJoinerThatItReplaces`). One that is down does not, since the recovery would wait for it.
 
+### Four of 2,000 seeds with a loss in every run
+
+These ran on "Keep a witness's comparison until the leader repeats its accept". The rate suggested a regression, but three of them fail on bf102fa1 too. All pass with the changes below.
+
+| Seeds | Violation | Cause | Fix, and the scenario that fails without it |
+|---|---|---|---|
+| 63001690 | `stale read` | Restored voters committed 0.2 s after their start. A voter that only the lost map knew still held their leases. No real restore is that quick unless leases are long | After a start without a watermark and with a new generation of the system shard, calls wait until a grant's duration has passed since the start. `restoredVotersCommitNothingWhile...` |
+| 63000798, 63001585 | `membership convergence` | A skipped member rebooted. Its resync took no frame of the forced node, whose rollback it had seen. The forced node ignored that report until a map would decide, and the map needed the skipped member | After ten leases, the forced node believes a member that is in a resync. `forcedNodeSetsItsDataAsideIf...` |
+| 63000671 | `lost commit` | The checker. A forced node's vote chose an entry of the system group, which nothing announced before a power loss. The skipped members returned, and their committed entry rightly replaced it | Only in the system group, an announced entry may replace entries that are all unannounced. The seed passes with only that change |
+
+The wait first held the generation gate, and then only group messages. Both delayed the elections after a power loss, so the first commit one lease after it took 0.42 s where its test allows one round trip.
+Holding only calls costs nothing there.
+
+The ten leases have a risk. If a majority has chosen the eviction and went down before announcing it, both sides are rebuilt, and the shard needs `node recover`.
+
 ### Three checks that were weaker than needed
 
 | Check | Was | Is |

@@ -14,6 +14,7 @@ public final class GenerationGate {
     private BitSet contestedShards = new BitSet();
     private int shardCount;
     private boolean isGenerationRequired;
+    private long earlierGrantsEndNanos = Long.MIN_VALUE;
 
     /** Returns whether this node's shards may have lost commits, and no map has given them a new generation since. */
     public boolean isGenerationRequired() {
@@ -22,6 +23,15 @@ public final class GenerationGate {
 
     public void setGenerationRequired(boolean isRequired) {
         isGenerationRequired = isRequired;
+    }
+
+    /** Blocks calls until {@code endNanos}, while a voter of a lost map may serve reads that a commit would make stale. */
+    public void setEarlierGrantsEndNanos(long endNanos) {
+        earlierGrantsEndNanos = endNanos;
+    }
+
+    public boolean blocksCall(String groupId, long nowNanos) {
+        return blocksGroup(groupId) || (nowNanos < earlierGrantsEndNanos && !ShardRecords.isSystemGroup(groupId));
     }
 
     /** Also blocks {@code shard}, whose previous reset token a peer may still serve under a lease, until {@link #confirmResets}. */

@@ -154,7 +154,7 @@ public final class CallTable {
     }
 
     private boolean awaitsGeneration(PendingCall call) {
-        return topology.getGenerationGate().blocksGroup(call.getRequest().getGroupId())
+        return topology.getGenerationGate().blocksCall(call.getRequest().getGroupId(), runtime.getNowNanos())
                 && topology.findVotersIfVoting(call.getShard()) != null
                 && needsMajority(call);
     }

@@ -108,6 +108,16 @@ class CutoverRollbackScenarioTest {
     }
 
     @Test
+    void restoredVotersCommitNothingWhileTheVoterOfALostMapHasALease() {
+        copyCommitsToLearner(true).run();
+        script.awaitSettledMembers();
+        script.addRule(LinkRule.isolateMachines(voters));
+        rollBackVoters();
+
+        assertThat(script.commitWrites(A, List.of(groupId), 1)).isGreaterThan(LEASE_NANOS * 9 / 10);
+    }
+
+    @Test
     @KnownBug(name = "lost_map_sets_restored_voters_aside", failure = "the restored voters that keep their data")
     void restoredVotersKeepTheirLaterCommitWhenALostMapReturns() {
         copyCommitsToLearner(true).run();

@@ -295,6 +295,37 @@ class ForcedStartScenarioTest {
         script.auditCluster();
     }
 
+    /** Only A has seen the forced node's lost votes. No map can be committed without A, whose resync waits for that node. */
+    @Test
+    void forcedNodeSetsItsDataAsideIfItBlocksTheResyncOfTheSkippedMember() {
+        ScriptedCluster script = startCluster(List.of(1, 1, 2));
+        Machine forced = findMachineInC(script, false);
+        String groupId = findGroupId(script, forced);
+        script.createGroups(List.of(groupId));
+        int forcedId = forced.getData().getMemberId();
+        Runnable heal = script.addRule(transmission -> {
+            if (transmission.getFrame().getSenderMemberId() == forcedId
+                    && transmission.getReceiver().getSite() == B) {
+                transmission.dropFrame();
+            }
+        });
+        MachineData.Backup backup = forced.getData().createBackup();
+        script.commitWrites(A, List.of(groupId), 3);
+        script.runFor(2 * LEASE_NANOS);
+        Runnable restartSkipped = script.getMachine(A).cutPower();
+        findMachineInC(script, true).getData().wipeDisks().run();
+        forced.getData().restoreBackup(backup, false).run();
+        script.cluster.getNetwork().resetConnections(script.cluster.getMachines());
+        heal.run();
+        forceStartAfterReboot(script, List.of(forced));
+
+        restartSkipped.run();
+
+        script.awaitSettledMembers();
+        assertThat(script.readCount(groupId, B)).isEqualTo(3);
+        script.auditCluster();
+    }
+
     /** A has no proof of its disk, so with B down it may vote only on the operator's word, which named C and not B. */
     @Test
     void forcedNodeWhoseMajorityIsDownServesWithTheSkippedMemberAfterASecondForcedStart() {

@@ -89,6 +89,8 @@ public final class GenerationRequester {
 
     /** Called once per tick, and after each new map. */
     public void advanceRequest() {
+        topology.getGenerationGate()
+                .setEarlierGrantsEndNanos(check.computeEarlierGrantsEndNanos(topology.getShardMap()));
         int ownId = topology.getMemberId();
         Member member = topology.findMember(ownId);
         List<Integer> skippedIds = member == null ? List.of() : updateSkippedIds(member);

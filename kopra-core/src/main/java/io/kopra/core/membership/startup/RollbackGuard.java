@@ -32,6 +32,9 @@ import java.util.function.Supplier;
  * <p>A process that this node has not admitted may belong to a copy of the cluster, so its reports and maps do not count.
  */
 public final class RollbackGuard {
+    /** Far longer than a controller with a majority takes to give up a skipped member. */
+    private static final int BLOCKED_RESYNC_TIMEOUT_LEASES = 10;
+
     /** Only a process that is alive after the query of {@code runId} can return {@code nonce}; a delayed frame cannot. */
     private record Challenge(long runId, long nonce) {}
 
@@ -46,6 +49,9 @@ public final class RollbackGuard {
     private final IntConsumer onRestart;
     private final Supplier<FallbackState> fallbackState;
     private final Map<Integer, Challenge> challengesByMemberId = new HashMap<>();
+
+    /** By skipped member, when it first reported a loss on this disk from its resync. */
+    private final Map<Integer, Long> blockedNanosByMemberId = new HashMap<>();
 
     /** {@code onRestart} gets the id of a starting member before this node first answers it. */
     public RollbackGuard(
@@ -135,7 +141,9 @@ public final class RollbackGuard {
                 Runs.findLoss(nodeRecord, batches.getSyncedSequence(), report.getRecord(), frame.getSenderAddress());
         if (loss != null) {
             // Once a forced node votes, a map decides which side is rebuilt. Otherwise both could be.
-            boolean isEvicted = (topology.isDiskVerified() && abandonedIds.contains(frame.getSenderMemberId()))
+            boolean isEvicted = (topology.isDiskVerified()
+                            && abandonedIds.contains(frame.getSenderMemberId())
+                            && !isResyncBlocked(frame.getSenderMemberId(), report))
                     || ShardRecords.isLossReportIgnored(
                             topology.getShardMap(), nodeRecord, frame.getSenderMemberId(), frame.getShardMapVersion());
             // The sender repeats its report once both have one branch, in which a member id names one node.
@@ -147,6 +155,17 @@ public final class RollbackGuard {
         } else if (report.getRecord().getMemberId() == nodeRecord.getMemberId()) {
             answerReport(frame, report);
         }
+    }
+
+    /** A skipped member's resync takes no frame of this node, and the map that would give up either side may need its vote. */
+    private boolean isResyncBlocked(int memberId, ProgressReport report) {
+        if (report.getIsDiskVerified()) {
+            blockedNanosByMemberId.remove(memberId);
+            return false;
+        }
+        long blockedNanos = blockedNanosByMemberId.computeIfAbsent(memberId, _ -> runtime.getNowNanos());
+        return runtime.getNowNanos() - blockedNanos
+                >= BLOCKED_RESYNC_TIMEOUT_LEASES * runtime.intervals().leaseNanos();
     }
 
     private void answerReport(Frame frame, ProgressReport report) {

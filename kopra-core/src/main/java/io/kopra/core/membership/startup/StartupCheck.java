@@ -20,6 +20,7 @@ import io.kopra.core.proto.ProgressReport;
 import io.kopra.core.proto.ResyncBaseline;
 import io.kopra.core.proto.Route;
 import io.kopra.core.replica.RecoveredState;
+import io.kopra.core.runtime.Intervals;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.AttachedMaps;
 import java.util.BitSet;
@@ -261,6 +262,22 @@ public final class StartupCheck {
     /** Returns whether the disk may lack commits that no resync is sure to notice. */
     public boolean requiresGeneration() {
         return !isDiskProven && (isForced || (shardMap.getSitesCount() == 1 && nodeRecord.getIncarnation() > 0));
+    }
+
+    /**
+     * Returns until when a member that only a lost map has made a voter may use a grant of an earlier process of this node.
+     * Maps may be lost only if the system shard has a new generation in {@code runningShardMap}.
+     */
+    long computeEarlierGrantsEndNanos(ShardMap runningShardMap) {
+        if (isDiskProven
+                || shardMap.getSitesCount() == 1
+                || ShardRecords.getSystemShard(runningShardMap).getGeneration()
+                        == ShardRecords.getSystemShard(diskShardMap).getGeneration()) {
+            return Long.MIN_VALUE;
+        }
+        long maxLeaseNanos =
+                Math.max(nodeRecord.getMaxLeaseNanos(), runtime.intervals().leaseNanos());
+        return startNanos + new Intervals(maxLeaseNanos, runtime.intervals().driftMargin()).getGrantNanos();
     }
 
     /** Returns whether an operator has accepted that this disk, which has no watermark, may lack commits. */

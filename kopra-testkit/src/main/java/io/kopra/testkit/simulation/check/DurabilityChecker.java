@@ -2,6 +2,7 @@ package io.kopra.testkit.simulation.check;
 
 import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
 
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Ballot;
 import java.util.Collections;
 import java.util.Comparator;
@@ -69,7 +70,7 @@ final class DurabilityChecker {
         }
         HistoryNode required = Objects.requireNonNullElse(forkBase, tree.getDurableEnd());
         requireTrue(
-                required.isPrefixOf(node),
+                required.isPrefixOf(node) || restoresSkippedMap(node),
                 "lost commit",
                 "Position %d of %s shares only position %d with the history that must survive through position %d",
                 node.position,
@@ -81,6 +82,17 @@ final class DurabilityChecker {
             listVoters.get().forEach(this::recordForkSide);
             forkBase = isLaterEpoch && node.isDurable ? null : forkBase;
         }
+    }
+
+    /**
+     * A forced node votes in the system group before a map gives up the members that it has skipped. Those may return with a
+     * committed map, which then replaces one that nothing has announced.
+     */
+    private boolean restoresSkippedMap(HistoryNode node) {
+        HistoryNode firstRestored = node.findPrefix(node.findDurablePrefix().position + 1);
+        return ShardRecords.isSystemGroup(groupId)
+                && firstRestored.isAnnounced
+                && tree.findAnnouncedEnd().isPrefixOf(node);
     }
 
     /** While a fork is open, shortens the durable path to the part that the log of {@code voter} does not contradict. */

@@ -10,6 +10,7 @@ import io.kopra.api.Key;
 import io.kopra.api.Mutations;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Writes;
 import io.kopra.client.ReadMode;
 import java.io.IOException;
@@ -27,8 +28,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Release 0.2.0 wrote format-2, and the first build with format 3 wrote format-3. The older backup of each repository has
- * "old" in the groups "idle" and "changed". Then "changed" got "new", and the id "transfer" of "sender" sent an increment
+ * Release 0.2.0 wrote format-2, the first build with format 3 wrote format-3, and release 0.6.0 wrote format-4. The older
+ * backup of each repository has "old" in the groups "idle" and "changed". In format-4, "idle" also has a timer for 2122. Then "changed" got "new", and the id "transfer" of "sender" sent an increment
  * to "receiver". The newer backup, which is incremental, and the file both have that state.
  */
 @Timeout(120)
@@ -52,18 +53,18 @@ class StoredBackupTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-2", "format-3"})
+    @ValueSource(strings = {"format-2", "format-3", "format-4"})
     void restoresAFileOfACut(String fixtureName) throws Exception {
         String file = findFixture(fixtureName).resolve("cut.backup").toString();
 
         cluster.runOffline(0, "verify", file);
         cluster.runBackupCommand(0, "restore", file, "--all");
 
-        checkNewerState();
+        checkNewerState(fixtureName);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"format-2", "format-3"})
+    @ValueSource(strings = {"format-2", "format-3", "format-4"})
     void restoresAnIncrementalBackupAfterANewBackupAndTheDeleteOfItsBase(String fixtureName) throws Exception {
         Path source = findFixture(fixtureName).resolve("repository");
         Path root = directory.resolve("repository");
@@ -83,12 +84,12 @@ class StoredBackupTest {
         cluster.runOffline(0, "delete", repository, idOptions.getFirst());
         cluster.runBackupCommand(0, "restore", repository, idOptions.getLast(), "--all");
 
-        checkNewerState();
+        checkNewerState(fixtureName);
         cluster.runOffline(0, "delete", repository, idOptions.getLast());
         assertThat(listFiles(source)).noneMatch(file -> Files.exists(root.resolve(source.relativize(file))));
     }
 
-    private void checkNewerState() {
+    private void checkNewerState(String fixtureName) {
         CommitRequest resend = CommitRequest.newBuilder()
                 .setTransactionId(TransactionId.fromName("transfer").bytes())
                 .setWrites(Writes.newBuilder().addMutations(Mutations.createPut(KEY, KEY)))
@@ -103,6 +104,11 @@ class StoredBackupTest {
         assertThat(readValue("idle").toStringUtf8()).isEqualTo("old");
         assertThat(readValue("changed").toStringUtf8()).isEqualTo("new");
         assertThat(Counters.decodeCounter(readValue("receiver"))).isEqualTo(1);
+        assertThat(cluster.getClient()
+                        .listTimers("idle", KeyRange.getDefaultInstance(), TIMEOUT)
+                        .timers())
+                .filteredOn(timer -> !timer.getIsSuspended())
+                .hasSize(fixtureName.equals("format-4") ? 1 : 0);
     }
 
     private ByteString readValue(String groupId) {

@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Timeout(120)
 @ParameterizedClass
-@ValueSource(ints = {1, 3, 4, 5, 6})
+@ValueSource(ints = {1, 3, 4, 5, 6, 7})
 @Tag("slow")
 class DataFixtureTest {
     @Parameter

@@ -107,3 +107,52 @@ A mass delete of values of 1 KB takes twice the CPU, and five reads for each gro
 - The sweep runs on one thread before a checkpoint's other work, which is the likely reason for 3,710 commits a second with erasure. It could run beside the groups outside its range.
 - Scrubs, copies and a node's backups read without the cache. `SeparatedValuesTest` checks that such a scan evicts nothing, and that cleaning and erasure keep the version that an incremental backup compares.
   Neither was measured on a cluster. An `export_group` query from a client does fill the cache.
+
+## A fourth error of the instrument
+
+Transaction ids expire by the wall clock, after ten minutes, and a whole run is shorter than that. So the model's mailboxes kept thousands of ids and almost never had the range delete
+that makes a real one fold every 33 commits. I noticed because the cost jumped in one window every 150 s. The model's node now keeps ids for 2 s.
+
+On one directory, the next windows went from 2.3 KB and 0.52 checkpoint reads to 2.6 and 0.66, a few model days later. Space fell from 0.84 to 0.78, since ids count as file bytes but not as rows.
+The figures of 0.5.0 above were not measured again, so they also lack those folds.
+
+## Two constants
+
+`StoreCostModel MAIL 4096 256 3 0`, whose counts repeat exactly. For the last column it was given a quarter period with four reads for each commit: 85% of the account row, and 15% of a list.
+
+| Ids for each range delete | Retained after a fold | Other change | KB for each commit | Checkpoint reads | Reads of five transactions |
+|---|---|---|---|---|---|
+| 32 | 24 KiB | As before | 2.04 | 0.47 | 3.76 |
+| 64 | 24 KiB | | 1.81 | 0.37 | 3.89 |
+| 128 | 24 KiB | | 1.85 | 0.34 | 3.76 |
+| 128 | 12 KiB | | 1.67 | 0.32 | 3.20 |
+| **128** | **6 KiB** | | 1.67 | 0.33 | 3.06 |
+| 128 | 3 KiB | | 1.72 | 0.34 | 2.96 |
+| 128 | 6 KiB | Three deltas | 1.92 | 0.29 | 3.17 |
+| 64 | 6 KiB | | 1.89 | 0.43 | 2.96 |
+| 64 | 24 KiB | Six deltas | 1.72 | 0.48 | 3.98 |
+| 64 | 16 KiB | Fold at 32 KiB | 1.87 | 0.39 | 3.31 |
+| 64 | 36 KiB | Fold at 72 KiB | 1.83 | 0.36 | 3.72 |
+| 64 | 24 KiB | Four times the cache credits for small entries | 1.81 | 0.35 | 3.72 |
+| 64 | 24 KiB | A read of a large entry rarely earns a credit | 1.81 | 0.37 | 3.96 |
+
+- **128 ids** alone save 9% of the bytes and 28% of the checkpoint reads. A rarely written group then keeps up to 256 expired ids instead of 64, about 7 KB more before compression, and their stored results.
+  Rejected: the same constant in the simulator, where ids would then seldom expire. It keeps 32.
+- **6 KiB of retained changes** alone save 19% of the requests' reads, and another 10% of the bytes. An earlier trial found no change, because it counted only writes.
+  The retained delta was the large one that displaced other pages. In `bench-store`, reads fell from 1.36 to 1.0 for each transaction, and the rate with both delays rose from 2,700 to about 5,000.
+- I expected the cache's policy to matter most. It gave 4%, for more copying in the ring, and was dropped.
+- Fifteen helpers and three times as many tasks gave 5,716 commits a second, against 7,975 in the next run with seven. That is noise or a loss, so seven stay.
+- Rejected by arithmetic: 30% of garbage would fit the space target and lower the cleaning. But it takes users' disks to improve only the figure without erasure, which no real node has.
+
+| Other layouts, before → after both changes | KB for each commit | Checkpoint reads |
+|---|---|---|
+| Overwrites of 100 bytes | 1.78 → 1.47 | 0.43 → 0.15 |
+| Random overwrites of 1 KB | 3.09 → 3.26 | 1.91 → 1.88 |
+
+## What limits the rest
+
+- **CPU.** In the profile, system calls are 41%, and a third of that is the context switch of a thread that waits for the disk. The event loop is 18%, checkpoints 12% and RocksDB 5%. No Java method has over 3%.
+  A further gain needs reads that do not block a thread, which is a new design.
+- **The commit rate.** With both delays, the checkpoint thread spends 34% of its time in tasks, 14% waiting for the last helper, 14% in RocksDB's flush, 8% in the final syncs and 7% deleting files.
+  Most of the last four is fixed for each checkpoint, and the model's have 300 commits where a real one has 75,000.
+- **The 2 GB read** took 133 and 46 s in two runs with a load average over 100 on the machine, and 15 s on a copy of the second directory. The cause was not profiled.

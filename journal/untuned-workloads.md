@@ -54,3 +54,24 @@ The rate matters, and the number of connections hardly does. At 4,000 a second, 
 | 25,975; 28,163; 25,946 | 28,026; 26,501; 22,229 |
 
 The means differ by 4% and the medians by 2% in the other direction, so the difference is below the noise. An earlier profile gave the instrumentation 1.5%.
+
+## Connections, gRPC and watches
+
+One node on two cores, with TLS and one site. The client had a third core of the same busy machine. Each cell has three runs of 2 to 8 s, in µs of CPU for each request.
+
+| Case | Server | Client | Result |
+|---|---|---|---|
+| `mail` at 4,000 a second | 114; 119; 107 | | All in budget; under half a core |
+| Unary get of 1 KB from Python, 32 in flight | 69; 55; 39 | 121; 93; 61 | |
+| The same, one at a time | 204; 225; 174 | 262; 306; 232 | |
+| Unary put of 1 KB from Python, 32 in flight | 98; 98; 124 | 114; 108; 143 | |
+| Unary get from Node, 32 in flight | 61; 57; 48 | 229; 223; 192 | |
+| The same, one at a time | 252; 172; 180 | 456; 381; 324 | |
+| The same, 32 in flight over 2,000 connections | 125; 82; 70 | 318; 292; 254 | |
+| Unary put from Node, 32 in flight | 97; 99; 101 | 266; 257; 247 | |
+| `watch --groups 100000 --rate 4000` | WATCH | | About 500 bytes for each watch |
+
+- A connection costs the node 2.6 ms for its handshake. The 2,000 raised its resident memory by 11 MiB, and it used 4% of a core while they were idle.
+- Node's client costs three to four times as much as the server. That is `@grpc/grpc-js`, so Kopra cannot lower it.
+- 2,000 Java clients were not run, since each takes a thread and 10 MB.
+- At 4,000 commits a second the WAL took 1.05 KB for each, in 260 syncs a second.

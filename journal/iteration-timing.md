@@ -144,3 +144,17 @@ Cells are the foreground in µs, and the late writes in % as the median second a
 - **The floor on two-core nodes comes from the load.** With 16,000 groups in progress, site c sheds shards, and had won 160,000 of its 200,000 elections at the end.
   It won the others in the next 60 s of traffic, and each delayed a request by a round trip.
 - `mail-write` at 50,000 a second had WAL syncs over 16 ms in its last 9 s, and most writes were late then. Five nodes share one disk.
+
+## Faulty variants of the vote timing
+
+V is `VoteTimingScenarioTest`. It bounds the mean commit at 47 ms of simulated time, with a majority 40 ms away; the real code takes 43.6 ms.
+
+| Variant | Caught by |
+|---|---|
+| A delayed vote, or an urgent one, is sent without its sync | A node's invariant in V; each fails 19 of seeds 1 to 24 |
+| Each delayed vote restarts the delay | V, 75 ms under a stream of writes |
+| A delayed vote sets no deadline; the delay ignores the slack | V, 51 ms for single writes |
+| The farthest voter delays its sync too | V, 49 and 54 ms |
+| No sync is delayed | `ProposalBatchScenarioTest`, by the leader's count of syncs |
+
+The simulator does not pace its loop, so it cannot show a lost wake-up after an urgent sync.

@@ -73,6 +73,85 @@ The wiped node was a whole site, whose third of the requests must cross a link u
 | The controller's plans took 9% of its samples | A site with nothing to move is skipped. Not measured by itself |
 | Each map with a cutover makes its sources store all changed headers, about once a second | None. It is negligible at this rate, and is the first suspect at a high one. A checkpoint of only the joining shards would do |
 
+### Planned moves and losses under `mail`
+
+Three sites of two nodes and two spares, 4,096 shards, 20,000 groups, 45 s for each change. All ran on four cores without the optimizing compiler, at nice -5 on a machine with other work. One run at each rate; nothing failed.
+
+| In budget, % | None | Add | Replace | Wipe | Lose |
+|---|---|---|---|---|---|
+| 600 a second | 99.93 | 99.23 | 99.29 | 95.6 | 94.7 |
+| 1,500 a second | 99.86 | 94.9 | 96.2 | 92.8 | 91.8 |
+
+- **Planned moves meet the target of one point only at the lower rate.** About 40 shards of 4,096 lack a vote at a time, which explains 0.3 points. At the higher rate, the seconds that I read had late writes, and the median latency had
+  doubled or tripled at all three sites alike. That suggests the shared cores, but no run on dedicated ones confirms it. The run has no capacity figure, so neither rate is known to be half of it.
+- **A killed node cannot meet it in such a window.** It is the home of a sixth of the requests, and `mail` gives them no larger budget while they are served elsewhere. The share was 73 to 89% for the 15 s after the wipe,
+  and 55 to 91% for the 21 s after the loss. Within 5 s after that it was above 98.7% in nearly every second.
+
+### The term table after moves
+
+In a run that added five nodes to 20, a third of the loops' samples parsed and merged term tables. Moving each range in order had only hidden the cause: a site started each term at the highest term of any shard.
+A cutover passes a shard to the successor and back, so each cutover ended one rotation above the one before, and stayed a range of its own for ever.
+
+| Simulator: three sites grown from three to four nodes, and one replacement; 1,024 shards | Ranges in a lease reply: mean, maximum |
+|---|---|
+| Before | 161, 223 |
+| A node reuses the term that it last started, if that is high enough | 92, 138 |
+| Also, a joining member takes the lowest term that it can | 12, 18 |
+
+I expected the first change to suffice. But the joining member's own term came before the successor's, and so raised the next term again. The gain in CPU time was not measured.
+Sending each peer only its shards would have saved less, and a grant would then depend on two maps. `MoveCostScenarioTest` checks the table.
+
+### What bounds a rebuild
+
+Three sites of one node, each with 3,000 MiB and the optimizing compiler, on four cores. One full site was wiped three times in a row, and fetched 3 GB of 2 KB rows from the other. CPU times are from the first 10 MB on.
+
+| Round trip | MB/s | Sender's CPU seconds | Receiver's |
+|---|---|---|---|
+| 30 ms | 145, 165, 176 | 30.6, 21.1, 18.0 | 31.4, 30.6, 28.5 |
+| 4 ms | 195, 209, 223 | 26.6, 18.0, 16.7 | 25.5, 27.3, 26.4 |
+
+- **CPU time is the bound on one machine.** A warm sender moves 165 to 180 MB for each core-second. The receiver, always a new process, moves 95 to 115. Together that is about 65, so 400 MB/s needs six cores. That rate is **not shown**.
+- The profile is flat. In a first rebuild the compilers took 28%, the kernel 15%, Zstandard 7% and the store's LZ4 about 4%. No single change was worth making.
+- The round trip costs a fifth. A source has at most 1/160 of its heap in flight to one receiver, 8.4 MB here and never over 12 MiB. So one pair at 30 ms cannot exceed 280 MB/s, or 420 with a large heap.
+- The earlier 56 to 94 MB/s were those of crowded cores. Eight nodes on these four moved 71 MB/s, at 28 MB for each core-second, and 14 nodes 75 MB/s at 21. Those nodes have no optimizing compiler, and the sums include the idle ones.
+
+With 1.5 million groups of 100 bytes and 4,096 shards, an empty full site voted in all shards 30.2 s after its start, and had all rows after 62.7 s.
+
+### Batches after growth
+
+Five sites of four nodes in the simulator, 256 shards, and 800 commits that are proposed at once. Frames and bytes include idle traffic.
+
+| Cluster | Voter sets | Batches | Syncs | Frames | KB |
+|---|---|---|---|---|---|
+| New | 32 | 32 | 56 | 669 | 389 |
+| After three replacements | 32 | 32 | 67 | 963 | 493 |
+| Grown from three nodes a site | 81 | 81 | 61 | 807 | 571 |
+
+So there is exactly one batch for each voter set, and moves by themselves leave none behind. Growth misses the target because [it splits the voter sets](assignment.md#tuning-the-balancer). Batches share frames and syncs, so those grow far less.
+The second row's extra frames are not traced; its replaced nodes were still running. Only batches keyed by their recipients would close the gap, and they were not built.
+
+## Rows that only a retained voter has
+
+A resync decided from the voters' listings alone that a group's rows were lost. If the last rows were at a retained former voter, the node waited for `force-start`, and that emptied the group: in `RetainedRowsScenarioTest`, one of 2 commits and one of 1,027.
+
+| Option | Verdict |
+|---|---|
+| Always leave a backfilling group to its backfill | A forced node's skipped peers are given up only after its backfill, which needs it to serve. It also leaves out a voter with old rows |
+| Ask the retained members in every resync | Most are dead, and each page would wait for them |
+| Ask them in the listing that decides, for five lease durations | Built. They count in no majority, and their headers count only for a group whose rows no voter has |
+
+If the former voter stays silent, a backfilling group is left to its backfill, and only `recover` gives it up. A forced voter with old rows goes on from those, as the operator has accepted.
+My first test passed without the fix: a resync lists only groups that have changed since its cursor, and an idle group is backfilled afterwards.
+
+**Seed 42003334** (bf102fa1) was a deadlock with no loss. A forced node serves no rows until a map gives up it or the skipped peer. The third voter was backfilling from it, so neither side left an intact majority.
+Giving up the skipped peer anyway could discard the only current rows. So the forced node now restarts unforced once its skipped peers send heartbeats again.
+My first version waited for their replies, which a peer that has seen the forced node's lost votes never sends.
+
+## Reports after a rebuild during an outage
+
+A node that returns from an outage [saves what it cannot compare](unequal-forks.md#logs-of-unequal-length), and reports it if a voter is rebuilt before all have answered. That has no exact fix.
+It gets the same messages if that voter was rolled back, forked the group and then lost its disk, and then the copy is the last one. The empty node could say whether it has set data aside, but a new disk cannot know. I kept the false reports.
+
 ## Faulty variants
 
 Each is a one-line change of the production code. L is `LearnerScenarioTest`, B is `BackfillScenarioTest`. The number is the model's rule.
@@ -97,7 +176,7 @@ Each is a one-line change of the production code. L is `LearnerScenarioTest`, B 
 | A voter without rows reports an applied position (16) | B `memberWithoutRowsVotes…` |
 | A voter without rows is intact (17) | B `emptyNodeIsNotAdmitted…`, L `voterWithoutRowsHoldsUp…` |
 | A demoted site needs no backfill | Survived the first tests. `demotedSiteIsNotIntact…` was written for it, and has not run against it |
-| Rows below the stable position are installed (18) | Not caught, also not by `rowsBelowTheStablePosition…`. By reading, the comparison of history ids refuses those rows too |
+| Rows below the stable position are installed (18) | B `rowsBelowTheStablePosition…`, with or without the comparisons of history ids. It survived until the test also checked that the source sends no such rows |
 | A replica trims while it fetches rows | L `busyGroupIsCopiedOnce…` |
 
 Rules 8 and 15 are code that this change left as it was, and got no new variant. The variants did not run on random seeds.
@@ -117,6 +196,7 @@ Rules 8 and 15 are code that this change left as it was, and got no new variant.
 
 ## Not built
 
+- A node that returns empty with more members gets them invited at its admission, but not after `node recover`. Its member is then an invited one, as during `node replace`, which names the others itself.
 - A cluster with one site still cannot move shards.
 - A rebuilt member fetches no rows before it votes, so a join that cannot end leaves the shard with one copy less than it could have.
 - Other sites still choose a voter without rows as a leader, which passes the call on.

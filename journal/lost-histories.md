@@ -150,7 +150,7 @@ Both `lost commit` seeds were first blamed on the restored disks. In both, the c
 | 42011605 | `false data loss` | The checker. A forced start had given the node up, in a branch of the map with a lower version than the node's own. The checker looked only at the highest version, and at maps from before a loss | It looks at every branch, once a loss of maps is permitted |
 | 42011605, with that change | `membership convergence` | `select-map` left a node with no shard, while it waited for leases from before a reset token. Only peers confirm a countdown, so the shard stayed blocked there, and its learner fetched no rows | A node with no peer ends the wait. `nodeThatLostItsShardsWithAnUnconfirmedResetLearnsThemAgain` |
 | 41000481 | `progress` | A witness probes before it takes an empty accept of a new ballot, and keeps the result on the heap. The idle replica was evicted before each repeated accept, 66 times, so with a full site down the group had no majority | The probe pins the replica for a lease. `witnessKeepsItsComparisonUntilTheLeaderRepeatsItsAccept` |
-| 42003334 | `membership convergence` | See [moves](moves.md) | |
+| 42003334 | `membership convergence` | See [moves](moves.md#rows-that-only-a-retained-voter-has) | |
 
 Each of the first four seeds passes on its commit with these changes. The scenario for 41000481 took three attempts: a mark starts a repair, which pins the replica too.
 
@@ -219,8 +219,7 @@ No data was lost, but the advised command would have emptied the group.
 A resync that is not forced now leaves a backfilling group to its backfill while the shard retains a former voter (`CopyPage.mayBackfillFromFormerVoter`). That replica has no rows to discard.
 `voterBackfillsFromTheFormerVoterAfterAPowerLoss` fails without the fix. A reboot of the new voter alone passed without it.
 
-Two cases remain, by reading. A node that is forced for another reason still empties such a group, and a voter with rows below the stable position still waits.
-Both need the deciding listing to include the retained members, as a recovery's does.
+Forced nodes and voters with old rows [now ask the retained members](moves.md#rows-that-only-a-retained-voter-has).
 
 ### Lost rows with an intact majority
 

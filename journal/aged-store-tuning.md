@@ -149,6 +149,9 @@ The figures of 0.5.0 above were not measured again, so they also lack those fold
 | Overwrites of 100 bytes | 1.78 → 1.47 | 0.43 → 0.15 |
 | Random overwrites of 1 KB | 3.09 → 3.26 | 1.91 → 1.88 |
 
+[docs/large-data.md](../docs/large-data.md#an-aged-store) has the three final runs. One before them, with the two values as switches and seed 1, had the same counts, 111 and 81 µs, and 6,308 and 4,622 commits a second.
+0.5.0's store was not run beside them. Against its 157 to 202 µs above, 80 to 104 is about half, but that is no comparison within one run.
+
 ## What limits the rest
 
 - **CPU.** In the profile, system calls are 41%, and a third of that is the context switch of a thread that waits for the disk. The event loop is 18%, checkpoints 12% and RocksDB 5%. No Java method has over 3%.

@@ -43,7 +43,7 @@ The imports' rate is set by their pacing, so it did not change, and the saving w
 | Unary gRPC put of 1 KB, 32 in flight | 157 µs | 137 µs |
 
 The rate matters, and the number of connections hardly does. At 4,000 a second, `send` is 18% of the profile and the WAL's thread 15%. With gRPC, 72% is on the I/O thread, and the profile is flat.
-2,000 connections, Node, and watches were not measured. Optimistic transactions are in [comparison.md](comparison.md#one-command).
+Optimistic transactions are in [comparison.md](comparison.md#one-command).
 
 ## Procedures in a user's jar
 
@@ -69,8 +69,10 @@ One node on two cores, with TLS and one site. The client had a third core of the
 | The same, one at a time | 252; 172; 180 | 456; 381; 324 | |
 | The same, 32 in flight over 2,000 connections | 125; 82; 70 | 318; 292; 254 | |
 | Unary put from Node, 32 in flight | 97; 99; 101 | 266; 257; 247 | |
-| `watch --groups 100000 --rate 4000` | WATCH | | About 500 bytes for each watch |
+| `watch --groups 100000 --rate 4000` | 116; 124; 144 | | About 500 bytes for each watch; 98.3, 98.5 and 96.0% of the writes in budget |
+| `fanout --rate 2`, for each of 6,000 queued messages a second; one run | 66 | | All in budget |
 
+- `watch` first had only 91 to 93% of its writes in budget, with a p99 of 300 to 450 ms. That was the generator, whose serial collector paused for 365 ms on its one core. The table's runs gave it ZGC. The remaining late writes were not traced.
 - A connection costs the node 2.6 ms for its handshake. The 2,000 raised its resident memory by 11 MiB, and it used 4% of a core while they were idle.
 - Node's client costs three to four times as much as the server. That is `@grpc/grpc-js`, so Kopra cannot lower it.
 - 2,000 Java clients were not run, since each takes a thread and 10 MB.

@@ -81,7 +81,7 @@ busiest node's load onto its neighbor could spread an overload.
 
 Five four-core virtual machines, `mail` at 60,000 a second, with c's process stopped for 15 to 25 s. Every figure is one run, other work changed
 the code between runs, and the hosts took 2 to 87% of a core from single machines. So counts decide here, and a few points of a share do not.
-At 8ee1b01 the stall was 3.5 s, and the rest of the cut had 64% in budget and 23% of the writes. [outages.md](../docs/outages.md#measured-outages) has the result.
+At 8ee1b01 the stall was 3.5 s, and the rest of the cut had 64% in budget and 23% of the writes. [The last section](#results-on-five-machines) has the result.
 
 ### Why healthy writes missed their budget
 
@@ -138,3 +138,43 @@ goes from 2 to 5 ms at the median, and from 5 to 12 at p90. I did not separate t
 
 A last run at a170208 compiled every branch and paused c for 60 s. It had 91% in budget before the fault and 56% of the writes, then 80% and 49%, with a stall of 2.7 s. The
 other run of that build also started low. I do not know whether the hosts or that build's longer iteration interval caused this.
+
+## Results on five machines
+
+```sh
+kopra bench outage --external-cut --outage-site c --groups 600000 --rate 60000 --verify-unwritten 0.02 \
+  --start-time 2030-01-31T12:00:00Z --warmup 45 --cut-after 20 --cut-duration 60 --duration 120
+```
+
+Each row is one run of an earlier release on five four-core virtual machines, with 300,000 or 600,000 groups and default settings.
+The hosts were shared, and traffic passed through tunnels that use the servers' cores. `bench calendar` and [`verify record --rate 200`](../docs/testing.md#an-existing-cluster)
+ran beside each. **No request failed, every booking committed once, and no history had a violation.**
+
+Shares are of all transactions and of the `write` class that met the [latency budget](../docs/benchmarks.md#latency-budgets).
+
+| Fault | Longest stall: its groups, others | Before | From 3 s on | Worst 10 s after the return |
+|---|---|---|---|---|
+| c is cut off for 60 s | 2.5, 0.8 s | 94, 85% | 96, 86% | 83, 36% |
+| c is paused for 60 s | 3.6, 1.9 s | 95, 77% | 93, 80% | 70, 17% |
+| c is paused for 8 s | 2.5, 0.8 s | 99.6, 98% | 97, 87% | 82, 29% |
+| c loses power for 30 s | 2.9, 0.9 s | 99.5, 98% | 93, 84% | 81, 12% |
+| b and c are paused for 20 s, at half of the rate | 3.4, 3.3 s | 99.9, 99.8% | 85, 76% | 80, 41% |
+
+The targets are a stall of 2.5 s, which two of four runs met, and a loss of at most 1 point, which was missed. The first two runs understate
+the loss: they started far below the 99% that they had at their end. A further run with other JVM options [was worse](#at-the-peak-on-five-machines). The last column applies a healthy cluster's budgets to shards that are still on
+standby. That lasted 9 s after the short pause, against a target of 3 s, and 25 s after the cut.
+
+### A ten-minute outage
+
+This is one run on the same kind of machines, with `--groups 2000000 --median-messages 1`, in which c was paused for 600 s. No request failed, and every answer was right.
+
+| Measure | Result | Target |
+|---|---|---|
+| Retained entries on each other node, compressed | About 4 GB | |
+| Standby | 144 s for 1.9 million groups and 9 million entries: 13,200 groups a second | 14,000 for each node: missed |
+| In budget before the outage, and during it | 94.3 and 92.4% | |
+| Worst 10 s after the return | 63% | Within 1 point: missed |
+| Each 10 s of the standby, with the outage's budgets in its shards | 67 to 77% | |
+
+The catch-up takes most of the other machines' spare CPU time. The generator had no delay to any site, so the last two rows omit the
+redirected clients' round trip to the successor. The [journal](log-stream.md) has the other runs.

@@ -77,7 +77,7 @@ That combination has not run on 32 cores.
 - The protocol no longer feeds on itself: 95 to 100% of the commits stay in batches. The outage is now limited by the plain cost of the loops of a, b and d, which rises by about half. The profile has no single large item:
   decoding and writing back replicas, encoding retained entries, and lists. The checkpoint thread also takes 20 to 60% of a core.
 - The return costs more than the outage even with a slow stream. Listed changes rise from 13,000 to 55,000 a second at 250,000. Start there, and with grants for a range of shards.
-- Most failures after a heal came with almost no `overload_refusals` at the nodes. I did not find which limit refused them: the admission queue, a forward window or the client.
+- Most failures after a heal came with almost no `overload_refusals` at the nodes. [A later section](#which-limit-fails-requests-after-the-heal) names the limit.
 - With a slow node, 35,000 changes a second are listed, probably to the substitute. Its writes are late by more than the detour explains.
 - Not measured: refusals within 1 s at three times the capacity (66% in one run at five times a lower rate), the ten-minute outage, and slow disks and links.
 
@@ -112,3 +112,51 @@ That combination has not run on 32 cores.
 | After | 1.1 | 0 | 2.9 s | 96; 44; 12% |
 
 Every finished run verified its answers. No catch-up ended within its run.
+
+## Which limit fails requests after the heal
+
+A diagnosis build recorded each failure's message and its client's site. Six single runs on 32 virtual CPUs had a steal of 0 to 0.8. The *trial* is a linear schedule over half of the outage, and a client that
+tolerates a drain time of 4 s instead of 1 s. The first two runs attached a profiler to b1 2 to 4 s after the heal, which may have added a pause.
+
+| Run | Failed | Stall | Writes in budget: during; each 10 s after the heal | Standby |
+|---|---|---|---|---|
+| 200,000, unchanged | 0 | 5.9 s | 31 to 53; 3, 20, 36% | Over 80% of the shards after 30 s |
+| 200,000, trial | 29,296 | 4.1 s | 35 to 64; 3, 4, 7, 73% | Ended after about 32 s |
+| 250,000, trial | 385,606 | 7.6 s | Under 2; under 3% | 84% of the shards after 33 s |
+| 150,000, trial | 0 | 2.6 s | 79 to 83; 36, 79, 98% | Ended after about 15 s, and the backlog after 28 s |
+| 300,000, b1 paused for 1 s; unchanged, and trial | 0; 0 | | Back above 80% after 6 s | None |
+
+**The limit is the client's `Backlog`.** All failures at 200,000, and 96% at 250,000, were "The node cannot keep up with this client's requests", most of them at site b. The rest were the client's limit of calls in flight.
+
+1. **The trigger is recompilation.** At the heal every node takes branches that it has never taken. The compiler's share of a core at b1 rose from 11% or less to 22%, and all nodes together went from 13 to 21 cores.
+   On five cores at 12,000 a second, a cut of 8 s in the warm-up changed the measured outage from a stall of 2.87 s to 2.25 s. Its writes in budget rose from 20 to 59% to 82 to 89%, and after the heal from 13 and 31% to 68 and 80%. That is one run of each.
+2. **b's admission queue refuses**, 13,000 to 28,000 requests a second for about 6 s. `overload_refusals` does not count those, which is why they were overlooked; `request_errors` does. The write window adds 1,200 to 2,100 a second.
+3. **The client takes that for a lasting overload.** It divided its queue by the answers of the last 500 ms, which are few at that moment. From an age of 3 s it then failed the whole queue, although the calls had 7 s left, and went on until 3 s after the last refusal.
+4. **The standby sustains it.** It costs b as much as the outage, and each second of it adds a second of writes to the stream. With twice the outage as its quadratic schedule, a quarter of the shards is due after 30 s.
+   At 250,000 the schedule made no difference: a saturated loop runs one bulk event in each iteration, and the stream stayed at 4,000 groups a second. The [ten-minute outage at the peak](scale.md) showed the same.
+
+| Change | Reason | Evidence |
+|---|---|---|
+| The client cuts its queue when the first call has waited for half of its timeout. It does so from a quarter on if the queue is also too long for the node's rate *before* the refusals | A surge multiplies the demand, and a recompilation does not | In `RequestWindowTest`, a fifth of the capacity for 4 s, or 110% of it for 20 s, fails nothing. A threefold surge is still refused at once from 5 s on |
+| The schedule is the length of the outage, from 10 to 200 s, and still quadratic | The trial's fast start met the recompilation. The former schedule had no end in sight | Not measured apart from the client's change |
+
+The cost is that a mild, lasting overload now reaches a latency of 5 s before the client refuses, instead of 1 s.
+
+### Wrong guesses and options
+
+- **A longer drain time alone** was the trial. It still failed within 6 s of the heal, because the estimate itself was wrong.
+- **The first call's wait alone**, at 30 or 40% of its timeout, refused a threefold surge only after 5 to 6 s. No single threshold separates that surge from a node at a quarter of its rate. The earlier rate does.
+- **I expected the pause to need a fix.** Its 276,000 failures did not repeat, and no node went on standby. That run had a contended host and the schedule of four times the outage.
+- **A larger share of a saturated loop for the stream** would end the standby sooner, and fail more live requests until then. Not tried.
+- **The admission queue holds 12,000 requests,** which is 270 ms at b's rate. So it probably refuses long before the 1 s that a burst is meant to get. A cached read is charged 1 KB, far above its size. Not changed, for lack of a run to measure it.
+- **Warming the outage's code paths at start** is the largest gain left, by the first cause.
+
+## The other faults
+
+These ran on five cores, with 40,000 groups; [the manual](../docs/outages.md#other-faults) has the results. A preloaded library delayed a1's syncs, and the proxy's configuration the link.
+
+- `bench outage` gave a read at the home no round trip when another site served its group, so 15% of all requests were over budget by definition. It now uses the serving site, as its method says. With slow syncs, the share of
+  all requests in budget was 74 to 78% before that correction, and is 81 to 94% with it. The writes' budgets are unchanged.
+- The ten pairs of sites first ran in one cluster, each about 16 s after the restart of the last. That was too soon: the restarted nodes had not returned or not caught up. 6,417 requests failed with a and c, and 9 to 32% of the reads asked a majority with
+  a and c, b and c, and c and d. On new clusters those three pairs failed nothing, and 0.04% of their reads asked a majority.
+- A surge from 12,000 to 84,000 a second, with the nodes on three cores, had a goodput of 42,100 with the new client and 42,300 with the old. 54 and 53% of the failures came within 1 s, and latency was normal after 8 and 2 s. These are single runs.

@@ -158,3 +158,32 @@ V is `VoteTimingScenarioTest`. It bounds the mean commit at 47 ms of simulated t
 | No sync is delayed | `ProposalBatchScenarioTest`, by the leader's count of syncs |
 
 The simulator does not pace its loop, so it cannot show a lost wake-up after an urgent sync.
+
+## Two more attempts at the tail, and the comparison with 0.5.0
+
+A young collection stops a node for 6 to 11 ms every 3 to 8 s, and I took it and its backlog for most of the remaining late writes. None of these was kept.
+The commit "Record the switches of the backlog experiment" has the first two as a patch, and the next one removes it.
+
+| Change | Result |
+|---|---|
+| Jobs go to workers in an iteration that begins over 1.5 intervals after the previous one, so that a backlog drains sooner | Late writes in the median second: 2.2% against 1.1% with one member at 200,000 a second, and 0.1 against 0.0 on two-core nodes at 115,000 |
+| A young generation of 3.7 GB instead of 1.8 | One run each: 17 pauses in 108 s with a median of 11 ms, against 28 in 96 s with 8 ms. Late writes were 0.5% against 0.4% at 1 ms, and 1.1% against 1.4% at 2 ms |
+| G1 regions of 16 MB instead of 1 | Median pauses of 5.6 and 6.1 ms against 6.7 and 6.2, on one site of a busy machine |
+
+What did help was a gentler load. With 2,000 groups in progress it took as long, site c shed nothing or little, and the two-core nodes kept 99.15% of their writes in budget at 115,000 a second, in the median second all of them.
+
+I expected the last round's steps to show against 0.5.0, whose known figure was 17,800 per core-second at 70,000 a second. **They did not.** That figure was for a lower rate. At 110,000 a second, alternating, in µs:
+
+| Thread | 0.5.0, 40 s | 0.6.0, 180 s |
+|---|---|---|
+| Loop | 21.4; 19.5; 18.2 | 28.6; 28.2; 26.9 |
+| Workers | 8.7; 7.7; 7.3 | 1.1; 0.7; 0.5 |
+| WAL | 3.3; 3.1; 3.0 | 2.8; 2.5; 2.5 |
+| Checkpoint | 7.8; 5.4; 5.2 | 7.9; 6.7; 6.6 |
+| RocksDB | 1.4; 0.9; 0.9 | 1.9; 1.4; 1.4 |
+| The WAN proxy, which is not counted | 3.6; 3.5; 3.5 | 5.4; 5.3; 5.2 |
+| Site c's loop, % of a core; in the run queue | 52, 12; 50, 9; 46, 10 | 71, 4; 69, 2; 69, 2 |
+
+The runs of 0.5.0 were shorter for lack of machine time, which favours its store. The foreground has no such excuse: 0.6.0 takes 1.2 to 1.7 µs more in the two quiet pairs.
+The proxy's time suggests half as many sends again, from the urgent votes and the direct commits. That is the first thing to count next.
+Jobs on the loop shortened its wait for a CPU and the tail, but leave it less headroom: 0.6.0's first run was overloaded in its last 8 s.

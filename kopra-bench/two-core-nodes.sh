@@ -5,7 +5,7 @@ kopra=${KOPRA:-./kopra}
 directory=$(mktemp -d -p .)
 trap '$kopra cluster stop --directory "$directory" >/dev/null; rm -rf "$directory"' EXIT
 KOPRA_JAVA_OPTIONS='-XX:ActiveProcessorCount=2 -XX:+AlwaysPreTouch' taskset -c 0-9 \
-    "$kopra" cluster start --directory "$directory" --trust-local-clocks --node-memory 5120 --members-per-node 1 >/dev/null
+    "$kopra" cluster start --directory "$directory" --trust-local-clocks --node-memory 6144 --members-per-node 1 >/dev/null
 for assignment in a1=0,1 b1=2,3 c1=4,5 d1=6,7 e1=8,9 proxy=10,11; do
     taskset -apc "${assignment#*=}" "$(grep -oP '"pid" *: *\K\d+' "$directory/run/${assignment%=*}.pid.json")" >/dev/null
 done

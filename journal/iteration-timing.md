@@ -185,5 +185,5 @@ I expected the last round's steps to show against 0.5.0, whose known figure was 
 | Site c's loop, % of a core; in the run queue | 52, 12; 50, 9; 46, 10 | 71, 4; 69, 2; 69, 2 |
 
 The runs of 0.5.0 were shorter for lack of machine time, which favours its store. The foreground has no such excuse: 0.6.0 takes 1.2 to 1.7 µs more in the two quiet pairs.
-The proxy's time suggests half as many sends again, from the urgent votes and the direct commits. That is the first thing to count next.
+The proxy's time suggests about 50% more sends, perhaps from the urgent votes and the direct commits. That is the first thing to count next.
 Jobs on the loop shortened its wait for a CPU and the tail, but leave it less headroom: 0.6.0's first run was overloaded in its last 8 s.

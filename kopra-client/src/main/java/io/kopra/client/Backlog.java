@@ -19,6 +19,11 @@ final class Backlog {
     /** An overload ends after this time without a refusal. */
     private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** A pause in the refusals can end an overload early. Within this time of its end, {@link #REPEATED_DRAIN_NANOS} starts the next. */
+    private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private static final long REPEATED_DRAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** A caller with no more concurrent calls is never refused, and so gets its whole timeout. */
     private static final int MIN_REFUSED_SIZE = 256;
 
@@ -31,6 +36,7 @@ final class Backlog {
     private double answersPerSecond;
     private int maxSize;
     private boolean isOverloaded;
+    private boolean hasBeenOverloaded;
     private long overloadEndNanos;
 
     /** {@code earlierAnswersPerSecond} is the rate before the window became limited. */
@@ -38,6 +44,14 @@ final class Backlog {
         this.earlierAnswersPerSecond = earlierAnswersPerSecond;
         startNanos = nowNanos;
         sampleNanos = nowNanos;
+    }
+
+    /** Returns the backlog for the window's next limited period, which knows when the last overload ended. */
+    Backlog createSuccessor(long nowNanos, double earlierAnswersPerSecond) {
+        Backlog successor = new Backlog(nowNanos, earlierAnswersPerSecond);
+        successor.hasBeenOverloaded = hasBeenOverloaded;
+        successor.overloadEndNanos = overloadEndNanos;
+        return successor;
     }
 
     void countArrival() {
@@ -56,6 +70,7 @@ final class Backlog {
     void adoptOverload(Backlog other) {
         if (other.isOverloaded && !isOverloaded) {
             isOverloaded = true;
+            hasBeenOverloaded = true;
             startNanos = other.startNanos;
             overloadEndNanos = other.overloadEndNanos;
         }
@@ -96,6 +111,7 @@ final class Backlog {
                 && firstDeadline != null
                 && exceedsMaxWait(firstDeadline, size + outstandingCount, nowNanos)) {
             isOverloaded = true;
+            hasBeenOverloaded = true;
             overloadEndNanos = nowNanos + RECOVERY_NANOS;
         }
         maxSize = isGrowing ? size + outstandingCount : maxSize;
@@ -106,6 +122,9 @@ final class Backlog {
      * while it recompiles its code, as when a site fails or returns (journal/outage-cost.md).
      */
     private boolean exceedsMaxWait(Deadline firstDeadline, int size, long nowNanos) {
+        if (hasBeenOverloaded && nowNanos - overloadEndNanos < REPEAT_NANOS) {
+            return estimateDrainNanos(size) >= REPEATED_DRAIN_NANOS;
+        }
         long waitNanos = nowNanos - firstDeadline.startNanos();
         long drainNanos =
                 Math.min(estimateDrainNanos(size), (long) (size * 1e9 / Math.max(1, earlierAnswersPerSecond)));

@@ -172,7 +172,7 @@ final class RequestWindow {
                 ? Math.max(1, Math.min((nowNanos - lastRefusalNanos) / TICK_NANOS, MAX_TICKS_PER_DECREASE))
                 : 1;
         if (!isLimited()) {
-            backlog = new Backlog(nowNanos, answerRate.getRatePerSecond());
+            backlog = backlog.createSuccessor(nowNanos, answerRate.getRatePerSecond());
             tickStartLimit = limit;
             maxOutstandingCount = outstandingCount;
         }

@@ -116,6 +116,17 @@ class RequestWindowTest {
     }
 
     @Test
+    void shortensTheQueueSoonerIfAnOverloadHasJustEnded() {
+        runTicks(10 * TICKS_PER_SECOND, 3 * CAPACITY_PER_TICK, CAPACITY_PER_TICK);
+        runTicks(5 * TICKS_PER_SECOND, CAPACITY_PER_TICK / 2, CAPACITY_PER_TICK);
+        assertThat(window.isLimited()).isFalse();
+
+        maxLatencyNanos = 0;
+        runTicks(30 * TICKS_PER_SECOND, 3 * CAPACITY_PER_TICK / 2, CAPACITY_PER_TICK);
+        assertThat(Duration.ofNanos(maxLatencyNanos)).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
     void refusesNothingOfAClosedLoop() {
         int concurrency = 2 * TICKS_PER_SECOND * CAPACITY_PER_TICK;
         for (int tick = 0, startedCount = 0; tick < 20 * TICKS_PER_SECOND; tick++) {

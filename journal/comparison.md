@@ -143,6 +143,8 @@ Each peer then ran with its best step per core. Kopra's 8,000 clients came from 
 - **PostgreSQL collapsed in two of three rounds,** to 69 and 2 commits a second, with 3,300 aborts a second and a primary at 100% CPU. The query plans use the indexes.
   The aborts can only be the `lock_timeout` of 50 ms, which was added for the busy mailbox and had never run at saturation: with so few commits, hardly any version was stale.
   That timeout covers every heavyweight lock, so I infer that the backends timed out in the queue for extending a table. It was an error of the harness, and `compare.sh` now sets no timeout.
+  The one round without a collapse gave 1,367. Without the timeout, on another machine, the sweep gave 1,696, 1,552 and 1,219, and nothing collapsed. The manual has the runs that followed it.
+  `commit_delay` was not swept again, so its advantage above may have come from the timeout.
 - Kopra used 7 to 8.4 of its 15 cores, so its closed loop was limited by latency. With five full copies it used 11.5 and committed far less, which is a larger loss than the third of the first series. It was not profiled.
 
 ## Latencies and YCSB of release 0.2.0 and earlier

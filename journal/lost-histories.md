@@ -152,6 +152,8 @@ Both `lost commit` seeds were first blamed on the restored disks. In both, the c
 | 41000481 | `progress` | A witness probes before it takes an empty accept of a new ballot, and keeps the result on the heap. The idle replica was evicted before each repeated accept, 66 times, so with a full site down the group had no majority | The probe pins the replica for a lease. `witnessKeepsItsComparisonUntilTheLeaderRepeatsItsAccept` |
 | 42003334 | `membership convergence` | See [moves](moves.md#rows-that-only-a-retained-voter-has) | |
 
+The fix for 42008717 first compared the listings with the replica's present position. Pulled rows can be later than every listed header, so a witness kept them (seed 65000675, `convergence`). It now compares the position before any pull.
+
 Each of the first four seeds passes on its commit with these changes. The scenario for 41000481 took three attempts: a mark starts a repair, which pins the replica too.
 
 | Option for 42015306, by reasoning | Why not |

@@ -76,6 +76,9 @@ final class CopyPage {
 
         boolean isForked;
 
+        /** The position of this node's rows before any pull, or 0. Pulled rows may be later than every listed header. */
+        long loadedRowsPosition;
+
         /** The index of the source of the latest pull. */
         int pulledIndex = NO_SOURCE;
 
@@ -344,6 +347,7 @@ final class CopyPage {
                 Group group = Objects.requireNonNull(groups.get(replica.getGroupId()));
                 replica.addPin();
                 group.replica = replica;
+                group.loadedRowsPosition = replica.hasRows() ? replica.getCommitPosition() : 0;
                 if (group.isLost && lacksRows(group)) {
                     group.retainedHeaders.forEach((index, header) -> group.headers[index] = header);
                     group.isLost = lacksStableRows(replica.getGroupId(), group);
@@ -636,7 +640,7 @@ final class CopyPage {
     /** Returns whether this node joins in a recovery with rows that no source exceeds, and that no row site equals. */
     private boolean holdsLastRows(Group group, Placement placement) {
         Replica replica = group.getReplica();
-        long rowsPosition = replica.getCommitPosition();
+        long rowsPosition = group.loadedRowsPosition;
         return isRecovering(replica)
                 && topology.isDiskVerified()
                 && replica.hasRows()

@@ -20,6 +20,8 @@ import io.kopra.mailstore.proto.AccountCall;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +97,27 @@ class UidValidityTest extends ServerFixture {
         assertThat(parseNumber(client.appendMessage("INBOX", createMessage("a")), "APPENDUID"))
                 .isGreaterThan(previous)
                 .isEqualTo(readUidValidity(client, "INBOX"));
+    }
+
+    @Test
+    void renewsAnAccountAtTheLimitOfItsFolderRows() throws IOException {
+        TestClient client = selectInbox(server, ALICE);
+        client.requireOk("CLOSE");
+        // With its encoding, each folder takes about 62,000 bytes, so 67 fit into 4 MiB.
+        String keywords = IntStream.range(0, 480).mapToObj("k%0126d"::formatted).collect(Collectors.joining(" "));
+        for (int index = 0; index < 67; index++) {
+            client.requireOk("CREATE f" + index);
+            assertThat(client.appendMessage("f" + index + " (" + keywords + ")", "A: b\r\n")).contains("t OK");
+        }
+        String inbox = "INBOX (" + keywords + ")";
+        assertThat(client.appendMessage(inbox, "A: b\r\n")).contains("t NO [LIMIT]");
+        client.requireOk("DELETE f0");
+        assertThat(client.appendMessage(inbox, "A: b\r\n")).contains("t OK");
+        long previous = readUidValidity(client, "f1");
+
+        restoreRows(readAliceRows());
+
+        assertThat(readUidValidity(client, "f1")).isGreaterThan(previous);
     }
 
     @Test

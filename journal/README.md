@@ -71,6 +71,7 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [Forks that the outage record hides, and rows that the scrubber rejects](unequal-forks.md)
 - [The assignment of shards to nodes](assignment.md)
 - [Distributing maps and probes](map-distribution.md)
+- [1,000 nodes, and the peak through a ten-minute outage](scale-runs.md)
 
 ## Storage
 

@@ -107,7 +107,8 @@ class UidValidityTest extends ServerFixture {
         String keywords = IntStream.range(0, 480).mapToObj("k%0126d"::formatted).collect(Collectors.joining(" "));
         for (int index = 0; index < 67; index++) {
             client.requireOk("CREATE f" + index);
-            assertThat(client.appendMessage("f" + index + " (" + keywords + ")", "A: b\r\n")).contains("t OK");
+            assertThat(client.appendMessage("f" + index + " (" + keywords + ")", "A: b\r\n"))
+                    .contains("t OK");
         }
         String inbox = "INBOX (" + keywords + ")";
         assertThat(client.appendMessage(inbox, "A: b\r\n")).contains("t NO [LIMIT]");

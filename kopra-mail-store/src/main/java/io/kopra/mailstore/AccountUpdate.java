@@ -110,7 +110,8 @@ final class AccountUpdate {
     void deleteEmptyFolder(Folder folder) {
         foldersById.remove(folder.getId());
         Folder storedFolder = loadFolder(folder.getId()).getFolder();
-        account.setFolderAttributeBytes(account.getFolderAttributeBytes() - FolderUpdate.countAttributeBytes(storedFolder));
+        account.setFolderAttributeBytes(
+                account.getFolderAttributeBytes() - FolderUpdate.countAttributeBytes(storedFolder));
         releaseName(folder);
         account.setFolderCount(account.getFolderCount() - 1);
         Tables.FOLDERS.deleteRow(transaction, folder.getId());
@@ -128,7 +129,10 @@ final class AccountUpdate {
 
     void flushRows() {
         foldersById.values().forEach(FolderUpdate::flushRows);
-        Limits.checkLimit("The size in bytes of all folders' names, keywords and ACLs", account.getFolderAttributeBytes(), MAX_FOLDER_ATTRIBUTE_BYTES);
+        Limits.checkLimit(
+                "The size in bytes of all folders' names, keywords and ACLs",
+                account.getFolderAttributeBytes(),
+                MAX_FOLDER_ATTRIBUTE_BYTES);
         if (!account.build().equals(storedAccount)) {
             Tables.ACCOUNT.putRow(transaction, account.build());
         }

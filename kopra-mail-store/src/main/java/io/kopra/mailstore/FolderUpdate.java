@@ -99,7 +99,9 @@ final class FolderUpdate {
         });
         if (!getFolder().equals(storedFolder)) {
             Tables.FOLDERS.putRow(transaction, getFolder());
-            account.setFolderAttributeBytes(account.getFolderAttributeBytes() + countAttributeBytes(getFolder()) - countAttributeBytes(storedFolder));
+            account.setFolderAttributeBytes(account.getFolderAttributeBytes()
+                    + countAttributeBytes(getFolder())
+                    - countAttributeBytes(storedFolder));
         }
     }
 

@@ -204,6 +204,15 @@ Holding only calls costs nothing there.
 
 The ten leases have a risk. If a majority has chosen the eviction and went down before announcing it, both sides are rebuilt, and the shard needs `node recover`.
 
+### Three of 8,000 seeds with a loss in every run
+
+These ran from 65,000,000 on "Wait out a lost map's leases, and end a forced start that blocks a skipped member's resync". Seed 65000675 is fixed, as described above. The other two are errors of the simulator.
+
+| Seed | Violation | Cause |
+|---|---|---|
+| 65006839 | `membership convergence` | Two rollbacks in a row made all three nodes set their data aside. The simulated operator never puts data back, so no cluster was left. Only the fault that wipes a majority checks for a survivor. Not changed |
+| 65008399 | `commit rule` | Two branches of the map gave one member id to two nodes. `GrantTracker` kept the grants to the first, and measured them on the second's clock. The seed passes if `SafetyChecker` calls `removeLostGrants(memberId, 0)` where it resets a reused id |
+
 ### Three checks that were weaker than needed
 
 | Check | Was | Is |

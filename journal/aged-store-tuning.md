@@ -149,6 +149,18 @@ The figures of 0.5.0 above were not measured again, so they also lack those fold
 | Overwrites of 100 bytes | 1.78 → 1.47 | 0.43 → 0.15 |
 | Random overwrites of 1 KB | 3.09 → 3.26 | 1.91 → 1.88 |
 
+The builds with and without both changes alternated three times. `mail-bodies` used the options above.
+
+| Cost elsewhere | Before | After |
+|---|---|---|
+| In-memory `mail` at 15,000 a second on one node, µs for each transaction | 63; 61; 62 | 57; 57; 62 |
+| `mail-bodies`: KB for each commit | 11.7; 11.7; 11.5 | 11.3; 10.4; 11.3 |
+| CPU µs for each transaction | 236; 212; 218 | 225; 250; 246 |
+| Commits a second with the delays of checkpoints | 2,568; 1,969; 2,046 | 1,756; 1,856; 1,702 |
+
+**`mail-bodies` was slower in all three pairs with delays, by 14% in the medians,** and its median CPU time rose by 13%. Its counts do not show a cause, its timed window lasts about a second, and it was not profiled.
+The changes stay, because `mail` is the main job, and the same node with bodies needs only 70 commits a second.
+
 [docs/large-data.md](../docs/large-data.md#an-aged-store) has the three final runs. One before them, with the two values as switches and seed 1, had the same counts, 111 and 81 µs, and 6,308 and 4,622 commits a second.
 0.5.0's store was not run beside them. Against its 157 to 202 µs above, 80 to 104 is about half, but that is no comparison within one run.
 

@@ -110,6 +110,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         if (sequence == 1 && membership.hasPermittedMapLoss() && durableMaps.remove(memberId) != null) {
             checksByGroupId.values().forEach(checks -> checks.consensus.resetMember(memberId));
             termChecker.rollBackTerms(memberId, 0);
+            grantTracker.removeLostGrants(memberId, 0);
         }
         List<ShardMap> savedMaps = MembershipHistory.listSavedMaps(records);
         savedMaps.forEach(savedMap -> adoptMap(memberId, savedMap, epochs -> epochs.getVotingEpoch(memberId) == 0));

@@ -211,7 +211,7 @@ These ran from 65,000,000 on "Wait out a lost map's leases, and end a forced sta
 | Seed | Violation | Cause |
 |---|---|---|
 | 65006839 | `membership convergence` | Two rollbacks in a row made all three nodes set their data aside. The simulated operator never puts data back, so no cluster was left. Only the fault that wipes a majority checks for a survivor. Not changed |
-| 65008399 | `commit rule` | Two branches of the map gave one member id to two nodes. `GrantTracker` kept the grants to the first, and measured them on the second's clock. The seed passes if `SafetyChecker` calls `removeLostGrants(memberId, 0)` where it resets a reused id |
+| 65008399 | `commit rule` | Two branches of the map gave one member id to two nodes. `GrantTracker` kept the grants to the first, and measured them on the second's clock. `SafetyChecker` now forgets the grants where it resets a reused id |
 
 ### Three checks that were weaker than needed
 

@@ -81,7 +81,8 @@ public final class StatusCommand implements KopraCommand {
                 + (status.outboxGroupCount() == 0
                         ? "none"
                         : "in %d groups, the oldest for %d ms"
-                                .formatted(status.outboxGroupCount(), status.oldestMessageAgeMs())));
+                                .formatted(status.outboxGroupCount(), status.oldestMessageAgeMs()))
+                + (status.laggingGroupCount() > 0 ? " (lagging groups are not counted)" : ""));
         lines.add("Dead letters:     "
                 + (status.deadLetterCount() == 0
                         ? "none"

@@ -160,3 +160,15 @@ These ran on five cores, with 40,000 groups; [the manual](../docs/outages.md#oth
 - The ten pairs of sites first ran in one cluster, each about 16 s after the restart of the last. That was too soon: the restarted nodes had not returned or not caught up. 6,417 requests failed with a and c, and 9 to 32% of the reads asked a majority with
   a and c, b and c, and c and d. On new clusters those three pairs failed nothing, and 0.04% of their reads asked a majority.
 - A surge from 12,000 to 84,000 a second, with the nodes on three cores, had a goodput of 42,100 with the new client and 42,300 with the old. 54 and 53% of the failures came within 1 s, and latency was normal after 8 and 2 s. These are single runs.
+- **That slower recovery was a regression.** A pause in the refusals ended the client's overload in the middle of the surge, and its queue then grew for 5 s again. Within 10 s of an overload, a drain time of 1 s now starts the next.
+  Two more runs then had a goodput of 35,200 and 41,400, and were normal after 1 and 2 s.
+- With site c cut off and the first version of the change, a surge from 9,000 to 63,000 had a goodput of 42,100, 59% of its failures within 1 s, and was normal after 2 s.
+
+## Against 0.5.0
+
+[The manual](../docs/outages.md#loss-of-a-site) has the alternating runs of 944a7903 and 2b11306f1. They have 600,000 groups and a cut of 30 s, where the reference method has a million and 45 s.
+The one run that failed requests did so 6 to 12 s after the heal, on a host with some steal. In the two quiet ones, the standby appears to end on schedule: writes recovered 30 to 36 s after the heal.
+**The catch-up still takes more than live traffic leaves.** Its third 10 s, in which the quadratic schedule is steepest, had 6 and 12% of the writes in budget, by the outage's budgets.
+
+The one run at 250,000 failed 2.8 million, against 0.39 million in the trial. It had three times the steal, and only 45% of its writes were in budget before the cut.
+I cannot rule out that the client's longer queue makes a lasting overload worse on one machine, where the generator's heap competes with the nodes. 300,000 was not run again.

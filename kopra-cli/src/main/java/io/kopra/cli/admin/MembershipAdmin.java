@@ -247,11 +247,13 @@ public final class MembershipAdmin {
                 .forEach(member -> change.addDownMemberIds(member.getMemberId()));
         if (change.hasDeclareLost()) {
             // A survivor that has restarted waits for the lost members, until it too is told of them.
+            MembershipChange.Builder notification = change.clone();
+            notification.getDeclareLostBuilder().setIsNotification(true);
             admin.callMembers(
                     members.stream()
                             .filter(member -> view.getStatus(member).getState() == NodeState.STARTING)
                             .toList(),
-                    address -> callNode(address, change));
+                    address -> callNode(address, notification));
         }
         return awaitCall(callNode(chooseExecutor(view, change).getAddress(), change));
     }

@@ -454,6 +454,10 @@ public final class Node implements CallHandler {
         if (startupCheck != null && change.hasDeclareLost()) {
             startupCheck.skipLostMembers(change.getDeclareLost().getMemberIdsList());
         }
+        if (change.getDeclareLost().getIsNotification()) {
+            onFinished.accept(null);
+            return;
+        }
         if (!change.getForceStart()) {
             getRunningNode().getMembership().changeMembership(change, onFinished);
             return;

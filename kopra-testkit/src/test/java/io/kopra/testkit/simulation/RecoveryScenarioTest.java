@@ -77,6 +77,27 @@ class RecoveryScenarioTest {
         GROUP_IDS.forEach(this::assertReplicasAgree);
     }
 
+    /** The command notifies the survivors that it saw as STARTING. One that runs by then must not become a second executor. */
+    @Test
+    void notifiedSurvivorExecutesNoRecovery() {
+        List.of(A, B, C).forEach(site -> script.getMachine(site).getData().wipeDisks());
+        MembershipHistory membership = script.cluster.getMembership();
+        long initialVersion = membership.getLatestMap().getVersion();
+        LostMembers.Builder lost =
+                LostMembers.newBuilder().addAllMemberIds(membership.listLostMemberIds(membership.getLatestMap()));
+        MembershipChange.Builder change = MembershipChange.newBuilder().setDeclareLost(lost);
+        MembershipChange.Builder notification =
+                MembershipChange.newBuilder().setDeclareLost(lost.setIsNotification(true));
+
+        assertThat(script.changeMembership(E, notification)).isNull();
+        script.runFor(LEASE_NANOS);
+        assertThat(membership.getLatestMap().getVersion()).isEqualTo(initialVersion);
+
+        assertThat(script.changeMembership(D, change)).isNull();
+        assertThat(membership.getLatestMap().getRecoveryMemberId())
+                .isEqualTo(script.getMachine(D).getData().getMemberId());
+    }
+
     @Test
     void laggingSurvivorKeepsItsRowsWhileOnlyWitnessesHaveJoined() {
         commitPlacement("a", "b", "c", "d");

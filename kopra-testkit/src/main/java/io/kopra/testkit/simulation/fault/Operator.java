@@ -131,9 +131,11 @@ final class Operator {
                                 lostIds,
                                 lost.getLostRowsMemberIdsMap().keySet()));
         lostMembers.forEach(member -> cluster.getMachine(member).getData().allowEviction());
+        MembershipChange notification = MembershipChange.newBuilder()
+                .setDeclareLost(lost.setIsNotification(true))
+                .build();
         for (Member member : survivors) {
-            if ((member.equals(executor) && getStatus(member).getShardMapVersion() >= shardMap.getVersion())
-                    || getStatus(member).getState() == NodeState.STARTING) {
+            if (member.equals(executor) && getStatus(member).getShardMapVersion() >= shardMap.getVersion()) {
                 cluster.getMachine(member)
                         .changeMembership(
                                 change,
@@ -142,6 +144,8 @@ final class Operator {
                                                 .formatted(
                                                         member.getNodeName(),
                                                         error == null ? "committed" : error.getMessage())));
+            } else if (getStatus(member).getState() == NodeState.STARTING) {
+                cluster.getMachine(member).changeMembership(notification, _ -> {});
             }
         }
     }

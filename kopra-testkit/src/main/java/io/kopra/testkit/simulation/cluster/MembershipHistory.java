@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /** Every shard map of a run, and the members whose data a fault has destroyed. */
 public final class MembershipHistory {
@@ -147,6 +148,18 @@ public final class MembershipHistory {
         return lostMemberSites.keySet().stream()
                 .filter(memberId -> ShardRecords.findMemberById(shardMap, memberId) != null)
                 .toList();
+    }
+
+    /** Returns whether a majority of some shard's sites have lost their data there, or have not yet copied it again. */
+    public boolean hasShardWithWipedMajority() {
+        return getLatestMap().getShardsList().stream()
+                .anyMatch(shard -> IntStream.range(0, shard.getMemberIdsCount())
+                                .filter(site -> lostMemberSites.containsKey(shard.getMemberIds(site))
+                                        || (lostMemberSites.containsValue(site)
+                                                && (ShardRecords.findJoin(shard, site) != null
+                                                        || ShardRecords.findBackfill(shard, site) != null)))
+                                .count()
+                        >= ShardRecords.getMajority(shard));
     }
 
     /** Returns whether a majority of the sites would still hold all their data after a loss in {@code site}. */

@@ -51,9 +51,10 @@ final class Operator {
         if (Objects.requireNonNull(machine.getStatus()).getWaitingReason().contains("no peer has the current rows")) {
             Violation.requireTrue(
                     cluster.getMachines().stream()
-                            .anyMatch(other -> !other.getData().isIntact()),
+                                    .anyMatch(other -> !other.getData().isIntact())
+                            || cluster.getMembership().hasShardWithWipedMajority(),
                     "false data loss",
-                    "%s reports lost rows although no disk is old",
+                    "%s reports lost rows although no disk is old and no shard has lost a majority of its disks",
                     machine);
             cluster.getObserver().onNotice("The operator forces the start of " + machine);
             cluster.getMachines().forEach(other -> other.getData().allowEviction());

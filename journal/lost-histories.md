@@ -213,6 +213,30 @@ These ran from 65,000,000 on "Wait out a lost map's leases, and end a forced sta
 | 65006839 | `membership convergence` | Two rollbacks in a row made all three nodes set their data aside. The simulated operator never puts data back, so no cluster was left. Only the fault that wipes a majority checks for a survivor. Not changed |
 | 65008399 | `commit rule` | Two branches of the map gave one member id to two nodes. `GrantTracker` kept the grants to the first, and measured them on the second's clock. `SafetyChecker` now forgets the grants where it resets a reused id |
 
+### Four default seeds from 52,000,000
+
+**52011757, `one map`: two executors of one recovery.** `node recover` sent the whole change to each survivor whose status was `STARTING`, so that it would stop waiting for the lost members.
+A survivor that finished its start between the status call and the change executed it too. Two nodes then forced different maps.
+By reasoning, they differ in `recovery_member_id`, so the operator would see conflicting maps and need `node select-map`.
+The command now sets `LostMembers.is_notification` for those survivors, and they change no map in any state (`notifiedSurvivorExecutesNoRecovery`). The simulated operator does the same, and the seed passes.
+
+**52009527 and 52026300, `false data loss`: the checker.** In the first, the disks of a group's three full replicas were wiped within 1.2 s, while the first of them was being rebuilt.
+That node rebooted, and rightly reported that no peer had the rows. In the second, three wipes were followed by three nodes that set their data aside.
+An empty disk counts as intact, and the check allowed the report only while some disk was old. It now also allows it while a majority of a shard's sites have lost their data. Both seeds pass.
+
+**52012986, `lost commit`: a fork of the system group after a forced start. Not fixed.**
+
+1. a1, b1 and d1 committed `finalize-upgrade` at position 1 of the system group. c1 and e1 missed it.
+2. a1 and b1 went down. d1 was rolled back and forced to start.
+3. c1, d1 and e1 committed a repeat of the command at position 1. d1 went down 1.4 s later, before any map had given up a1 and b1.
+4. a1 and b1 returned, and d1 set its data aside. a1 became the leader, and c1 and e1 accepted its position 2.
+
+The product is at fault: a forced node votes for any change of the map, and not only for the one that gives up the skipped members. The system group has no fork check, and neither map started a branch.
+With the check disabled, the seed violates `mixed histories` in the system group. Both maps were equal here, so a user would have seen nothing.
+By reasoning, two different commands would give two maps with one version and one branch id, and one acknowledged command would be lost.
+It needs an old disk, `force-start --accept-data-loss`, a map change on each side, and the skipped members' return before their eviction.
+A fix would start a branch with each map that a forced node's vote commits, or make that node refuse other changes until the eviction. Neither was tried, and the checker is unchanged.
+
 ### Three checks that were weaker than needed
 
 | Check | Was | Is |

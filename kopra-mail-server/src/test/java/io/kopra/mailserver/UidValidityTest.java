@@ -114,6 +114,11 @@ class UidValidityTest extends ServerFixture {
         assertThat(client.appendMessage(inbox, "A: b\r\n")).contains("t NO [LIMIT]");
         client.requireOk("DELETE f0");
         assertThat(client.appendMessage(inbox, "A: b\r\n")).contains("t OK");
+        String response = "t OK";
+        for (int index = 0; index < 1_000 && response.contains("t OK"); index++) {
+            response = client.runImap("SETACL f1 u%0199d@example.com l".formatted(index));
+        }
+        assertThat(response).contains("t NO [LIMIT]");
         long previous = readUidValidity(client, "f1");
 
         restoreRows(readAliceRows());

@@ -17,9 +17,6 @@ import java.util.concurrent.TimeUnit;
 final class AccountUpdate {
     private static final int MAX_FOLDERS = 10_000;
 
-    /** {@link #renewUidValidityAfterReset} rewrites every folder's row, which must fit into one transaction beside an action. */
-    private static final int MAX_FOLDER_ATTRIBUTE_BYTES = 4 << 20;
-
     /** A caller whose clock is further behind a stored UIDVALIDITY does not wait for it. */
     private static final int MAX_WAIT_SECONDS = 2;
 
@@ -95,7 +92,7 @@ final class AccountUpdate {
                 .setUidValidity(uidValidity)
                 .build();
         Tables.FOLDERS.putRow(transaction, folder);
-        account.setFolderAttributeBytes(account.getFolderAttributeBytes() + FolderUpdate.countAttributeBytes(folder));
+        FolderAttributes.addBytes(account, FolderAttributes.countBytes(folder));
         return foldersById.computeIfAbsent(folderId, this::loadFolder);
     }
 
@@ -110,8 +107,7 @@ final class AccountUpdate {
     void deleteEmptyFolder(Folder folder) {
         foldersById.remove(folder.getId());
         Folder storedFolder = loadFolder(folder.getId()).getFolder();
-        account.setFolderAttributeBytes(
-                account.getFolderAttributeBytes() - FolderUpdate.countAttributeBytes(storedFolder));
+        FolderAttributes.addBytes(account, -FolderAttributes.countBytes(storedFolder));
         releaseName(folder);
         account.setFolderCount(account.getFolderCount() - 1);
         Tables.FOLDERS.deleteRow(transaction, folder.getId());
@@ -129,10 +125,7 @@ final class AccountUpdate {
 
     void flushRows() {
         foldersById.values().forEach(FolderUpdate::flushRows);
-        Limits.checkLimit(
-                "The size in bytes of all folders' names, keywords and ACLs",
-                account.getFolderAttributeBytes(),
-                MAX_FOLDER_ATTRIBUTE_BYTES);
+        FolderAttributes.checkLimit(account);
         if (!account.build().equals(storedAccount)) {
             Tables.ACCOUNT.putRow(transaction, account.build());
         }

@@ -99,20 +99,9 @@ final class FolderUpdate {
         });
         if (!getFolder().equals(storedFolder)) {
             Tables.FOLDERS.putRow(transaction, getFolder());
-            account.setFolderAttributeBytes(account.getFolderAttributeBytes()
-                    + countAttributeBytes(getFolder())
-                    - countAttributeBytes(storedFolder));
+            FolderAttributes.addBytes(
+                    account, FolderAttributes.countBytes(getFolder()) - FolderAttributes.countBytes(storedFolder));
         }
-    }
-
-    /** Returns the encoded size of the fields of {@code row} that have no fixed maximum. */
-    static int countAttributeBytes(Folder row) {
-        return Folder.newBuilder()
-                .setPath(row.getPath())
-                .addAllKeywords(row.getKeywordsList())
-                .putAllAcl(row.getAclMap())
-                .build()
-                .getSerializedSize();
     }
 
     private void putMessage(StoredMessage message) {

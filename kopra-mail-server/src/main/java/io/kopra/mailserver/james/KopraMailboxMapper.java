@@ -5,6 +5,7 @@ import io.kopra.api.ReadTransaction;
 import io.kopra.api.table.Selection;
 import io.kopra.mailserver.account.Folders;
 import io.kopra.mailserver.account.SessionAccounts;
+import io.kopra.mailstore.FolderAttributes;
 import io.kopra.mailstore.Refusal;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.proto.Folder;
@@ -167,8 +168,9 @@ record KopraMailboxMapper(SessionAccounts accounts, Supplier<Set<String>> owners
                 Folder folder = requireFolder(transaction, id);
                 MailboxACL oldAcl = Conversions.decodeAcl(folder);
                 MailboxACL newAcl = change.apply(oldAcl);
-                Tables.FOLDERS.putRow(
+                FolderAttributes.replaceRow(
                         transaction,
+                        folder,
                         folder.toBuilder()
                                 .clearAcl()
                                 .putAllAcl(Conversions.encodeAcl(newAcl))

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The progress of a rolling upgrade.
  *
- * @param targetVersion the next cluster version if some node's build supports it, or else {@code clusterVersion}
+ * @param targetVersion the highest version that all builds with one above {@code clusterVersion} support, or else {@code
+ *     clusterVersion}
  * @param outdatedNodes those that have answered, and whose build lacks {@code targetVersion}
  * @param unreachableNodes those whose build is unknown
  */
@@ -35,10 +36,11 @@ public record UpgradeStatus(
                 .filter(view::hasData)
                 .mapToInt(member -> view.getStatus(member).getClusterVersion())
                 .reduce(ClusterVersions.getVersion(view.shardMap()), Math::max);
-        int targetVersion =
-                members.stream().anyMatch(member -> view.getStatus(member).getHighestClusterVersion() > clusterVersion)
-                        ? clusterVersion + 1
-                        : clusterVersion;
+        int targetVersion = members.stream()
+                .mapToInt(member -> view.getStatus(member).getHighestClusterVersion())
+                .filter(highestVersion -> highestVersion > clusterVersion)
+                .min()
+                .orElse(clusterVersion);
         List<NodeBuild> nodes =
                 members.stream().map(member -> describeBuild(view, member)).toList();
         return new UpgradeStatus(

@@ -8,6 +8,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.UpgradeFinalization;
 import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.SupportedVersions;
 import java.util.List;
 import java.util.Map;
 
@@ -22,7 +23,7 @@ final class UpgradeChanges {
         if (version <= currentVersion) {
             return shardMap;
         }
-        if (version > currentVersion + 1) {
+        if (currentVersion < new SupportedVersions(version).getLowest()) {
             throw createRefusal("Cluster version %d cannot follow version %d".formatted(version, currentVersion));
         }
         Map<Integer, Integer> highestVersions = finalization.getHighestVersionsMap();

@@ -13,6 +13,9 @@ public final class ClusterVersions {
     /** Allows timers. */
     public static final int TIMERS = 2;
 
+    /** Allows the formats that release 0.7.0 adds. */
+    public static final int RELEASE_0_7 = 3;
+
     private ClusterVersions() {}
 
     public static int getVersion(ShardMap shardMap) {

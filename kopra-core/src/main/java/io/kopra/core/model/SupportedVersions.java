@@ -6,7 +6,7 @@ import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
-/** The {@link ClusterVersions} that a build reads and writes: {@code highest}, and the one before it. */
+/** The {@link ClusterVersions} that a build reads and writes: those from {@link #getLowest} to {@code highest}. */
 public record SupportedVersions(int highest) {
     /** A resource holds the number, so that a test can derive a second build from this one. */
     public static final String RESOURCE_NAME = "io/kopra/core/model/highest-cluster-version";
@@ -23,8 +23,9 @@ public record SupportedVersions(int highest) {
         }
     }
 
+    /** Release 0.7.0 supports three versions, because it upgrades the data of 0.5.0 directly. Other builds support two. */
     public int getLowest() {
-        return Math.max(ClusterVersions.FIRST, highest - 1);
+        return highest <= ClusterVersions.RELEASE_0_7 ? ClusterVersions.FIRST : highest - 1;
     }
 
     /**

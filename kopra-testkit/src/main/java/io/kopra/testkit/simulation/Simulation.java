@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The run of one seed: operations under faults, then progress without a minority, then convergence. */
 final class Simulation {
@@ -57,11 +58,18 @@ final class Simulation {
         this.testbed = Testbed.createTestbed(
                 injectsLosses && random.drawChance(0.3) ? settings.createWithDisjointVoters() : settings,
                 random,
-                rollsUpgrade ? new SupportedVersions(SupportedVersions.BUILD.getLowest()) : SupportedVersions.BUILD);
+                rollsUpgrade ? drawEarlierBuild(modeRandom) : SupportedVersions.BUILD);
         this.cluster = testbed.cluster();
         boolean isMemoryExhausted = modeRandom.drawChance(EXHAUSTION_PROBABILITY);
         cluster.getMachines().forEach(machine -> machine.getHardware().isMemoryExhausted = isMemoryExhausted);
         this.faults = new FaultInjector(cluster, random.splitRandom());
+    }
+
+    private static SupportedVersions drawEarlierBuild(SeededRandom random) {
+        return new SupportedVersions(random.drawElement(
+                IntStream.range(SupportedVersions.BUILD.getLowest(), SupportedVersions.BUILD.highest())
+                        .boxed()
+                        .toList()));
     }
 
     SimulatedCluster getCluster() {

@@ -20,7 +20,7 @@ final class UpgradeFaults {
     private UpgradeFaults(Fault fault) {
         this.fault = fault;
         oldBuild = fault.cluster.getInitialBuild();
-        newBuild = new SupportedVersions(oldBuild.highest() + 1);
+        newBuild = SupportedVersions.BUILD;
         finalizationProbability = fault.random.drawElement(List.of(0.0, 0.3, 0.3, 0.6));
     }
 

@@ -15,6 +15,6 @@
 Those echo the command's set, and compare the MODSEQ in a read before the commit.
 
 **Fix.** `MessageCommands` serves every folder. `FolderRights` checks the ACL, and `AccountTransfer` copies between accounts, and deletes its copies if one fails.
-The ACL is a current read before the commit, so a command that overlaps a revocation can still succeed. A check in the procedure could not cover both groups of a transfer.
+The ACL was a current read before the commit, so a command that overlapped a revocation could still succeed: see `shared_folder_command_outlives_acl.md`.
 
 **Test.** `SharedFolderTest`.

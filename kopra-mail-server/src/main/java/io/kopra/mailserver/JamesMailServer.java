@@ -49,7 +49,7 @@ public final class JamesMailServer implements MailServer.Provider {
             }
         };
         LmtpProtocol lmtp = new LmtpProtocol(
-                users::getAddresses,
+                users,
                 () -> KopraMailboxManager.createManager(
                         new SessionAccounts(client, options.storage()), users::getAddresses, users.createLogin()));
         try {

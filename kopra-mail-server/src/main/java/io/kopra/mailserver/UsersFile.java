@@ -5,17 +5,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import io.kopra.api.Limits;
 import io.kopra.client.config.ConfigException;
+import io.kopra.mailserver.lmtp.Addresses;
 import jakarta.mail.internet.AddressException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.logging.Logger;
@@ -25,26 +31,56 @@ import org.apache.james.mailbox.Authenticator;
 import org.jspecify.annotations.Nullable;
 
 /** The accounts and their passwords, from a file of {@code ADDRESS:PASSWORD} lines, which is read again when it changes. */
-final class UsersFile {
+final class UsersFile implements Addresses {
     private static final Logger LOGGER = Logger.getLogger(UsersFile.class.getName());
     private static final String BYTE_ORDER_MARK = "\uFEFF";
 
+    /** A file that has changed more recently may be half written. */
+    static final Duration STABLE_AGE = Duration.ofMinutes(1);
+
     private final Path file;
     private final int maxAddressBytes;
+    private final InstantSource clock;
+
+    /** Null for a pipe, which can be read only once. */
+    private final @Nullable FileVersion initialVersion;
+
     private ImmutableMap<String, Password> passwordsByAddress;
-    private String fileVersion;
+
+    /** Of the last text that was read. */
+    private @Nullable FileVersion readVersion;
+
+    /** Whether that text was read at {@link #STABLE_AGE} or later. */
+    private boolean isStable = true;
+
+    private boolean isValid = true;
+    private String lastWarning = "";
+
+    /** {@code attributes} change with a write, a rename and a change of mode or owner. */
+    private record FileVersion(Map<String, Object> attributes, Instant changeTime) {}
 
     /** Throws {@link ConfigException} with the line and the cause. */
     UsersFile(Path file, String groupPrefix) {
+        this(file, groupPrefix, InstantSource.system());
+    }
+
+    UsersFile(Path file, String groupPrefix, InstantSource clock) {
         this.file = file;
         this.maxAddressBytes = Limits.MAX_GROUP_ID_BYTES - groupPrefix.getBytes(UTF_8).length;
-        this.fileVersion = readFileVersion(file);
-        this.passwordsByAddress = parseFile(file, maxAddressBytes);
+        this.clock = clock;
+        this.initialVersion = readFileVersion(file);
+        this.readVersion = initialVersion;
+        this.passwordsByAddress = parseText(readText(file));
     }
 
     /** Returns the addresses in lower case. */
     Set<String> getAddresses() {
         return loadPasswords().keySet();
+    }
+
+    @Override
+    public synchronized Listing listAddresses() {
+        return new Listing(getAddresses(), isValid && isStable);
     }
 
     Login createLogin() {
@@ -75,31 +111,61 @@ final class UsersFile {
     }
 
     private synchronized ImmutableMap<String, Password> loadPasswords() {
-        String version = readFileVersion(file);
-        if (!version.equals(fileVersion)) {
-            fileVersion = version;
+        if (initialVersion == null) {
+            return passwordsByAddress;
+        }
+        FileVersion version = readFileVersion(file);
+        boolean hasStableAge =
+                version != null && version.changeTime().plus(STABLE_AGE).isBefore(clock.instant());
+        // The second read finds a write that followed the first within the resolution of the file's times.
+        if (version == null || !version.equals(readVersion) || (hasStableAge && !isStable)) {
+            readVersion = null;
+            isValid = false;
             try {
-                passwordsByAddress = parseFile(file, maxAddressBytes);
+                String text = readText(file);
+                readVersion = version;
+                isStable = hasStableAge && Objects.equals(version, readFileVersion(file));
+                ImmutableMap<String, Password> passwords = parseText(text);
+                if (isStable || text.endsWith("\n") || !endsWithTruncatedPassword(passwords)) {
+                    passwordsByAddress = passwords;
+                }
+                isValid = true;
+                lastWarning = "";
             } catch (ConfigException exception) {
-                LOGGER.warning("Keeping the previous users. " + exception.getMessage());
+                String warning =
+                        "Keeping the previous users, and deferring mail to other addresses. " + exception.getMessage();
+                if (!warning.equals(lastWarning)) {
+                    LOGGER.warning(warning);
+                    lastWarning = warning;
+                }
             }
         }
         return passwordsByAddress;
     }
 
-    /** Returns the empty string for a pipe, or a file that cannot be examined. */
-    private static String readFileVersion(Path file) {
+    private boolean endsWithTruncatedPassword(ImmutableMap<String, Password> passwords) {
+        Map.Entry<String, Password> last = Iterables.getLast(passwords.entrySet());
+        Password previous = passwordsByAddress.get(last.getKey());
+        return previous != null && last.getValue().isTruncationOf(previous);
+    }
+
+    /** Returns null for a pipe, or a file that cannot be examined. */
+    private static @Nullable FileVersion readFileVersion(Path file) {
         try {
-            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-            return attributes.isRegularFile() ? attributes.lastModifiedTime() + " " + attributes.size() : "";
+            Map<String, Object> attributes =
+                    Files.readAttributes(file, "unix:isRegularFile,fileKey,size,lastModifiedTime,ctime");
+            return Boolean.TRUE.equals(attributes.get("isRegularFile"))
+                            && attributes.get("ctime") instanceof FileTime changeTime
+                    ? new FileVersion(attributes, changeTime.toInstant())
+                    : null;
         } catch (IOException _) {
-            return "";
+            return null;
         }
     }
 
-    private static ImmutableMap<String, Password> parseFile(Path file, int maxAddressBytes) {
+    private ImmutableMap<String, Password> parseText(String text) {
         Map<String, Password> passwords = new LinkedHashMap<>();
-        List<String> lines = readLines(file);
+        List<String> lines = text.lines().toList();
         for (int index = 0; index < lines.size(); index++) {
             String line = lines.get(index).replace(BYTE_ORDER_MARK, "").strip();
             if (line.isEmpty() || line.startsWith("#")) {
@@ -125,9 +191,9 @@ final class UsersFile {
         return ImmutableMap.copyOf(passwords);
     }
 
-    private static List<String> readLines(Path file) {
+    private static String readText(Path file) {
         try {
-            return Files.readAllLines(file);
+            return Files.readString(file);
         } catch (CharacterCodingException exception) {
             throw new ConfigException(
                     "The users file " + file + " is not UTF-8; save it with that encoding", exception);

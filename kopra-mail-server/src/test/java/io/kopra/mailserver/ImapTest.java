@@ -11,7 +11,6 @@ import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.launch.MailServer;
 import io.kopra.mailstore.launch.MailServerOptions;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -81,10 +80,6 @@ class ImapTest extends ServerFixture {
     }
 
     /** {@link TestClient} sends one byte for each character. */
-    private static String encodeUtf8(String text) {
-        return new String(text.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
-    }
-
     @Test
     void reportsChangesOfAnotherServerInOrder() throws IOException {
         deliverMessages("a", "b", "c");

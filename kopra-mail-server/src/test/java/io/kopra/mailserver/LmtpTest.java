@@ -11,11 +11,15 @@ import io.kopra.mailstore.AccountProcedure;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.proto.AccountCall;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class LmtpTest extends ServerFixture {
@@ -101,5 +105,61 @@ class LmtpTest extends ServerFixture {
         imap.requireOk("EXPUNGE");
         deliverMessages("a");
         assertThat(imap.requireOk("UID FETCH 2 BODY[]")).contains(createMessage("a"), "\\Seen");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "<cron@3fa2c91b7d4e> | <alice@example.com>",
+                "<\"first..last\"@mobile.example> | <\"alice\"@example.com>",
+                "<first.last.@db_01.example.org> | <\"alice+two words\"@example.com>",
+                "<sender@[IPv6:2001:db8::1]> | <alice+a..b@Example.COM>",
+                "<@relay.example:sender@example.org> | <@[IPv6:2001:db8::1],@relay.example:alice@example.com>",
+                "<j\u00c3\u00b6rg@example.org> SMTPUTF8 | <alice+\u00c3\u00b6@example.com> NOTIFY=NEVER",
+                "<\"a> b\"@example.org> AUTH=<> SIZE=10 | <\"alice+a>b@c\"@example.com.>",
+                "<un\"balanced> | alice@example.com",
+                "<> | <\"al\\ice\"@example.com>"
+            })
+    void storesMailWhateverTheSpellingOfItsEnvelope(String sender, String recipient) throws IOException {
+        TestClient client = openClient(server, "lmtp");
+        for (String command : List.of("LHLO test", "MAIL FROM:" + sender, "RCPT TO:" + recipient)) {
+            assertThat(client.runLmtp(command)).as(command).startsWith("250");
+        }
+        client.runLmtp("DATA");
+        assertThat(client.runLmtp(createMessage("a") + ".")).startsWith("250");
+        assertThat(readAliceGroup(Tables::getAccount).getMessageCount()).isEqualTo(1);
+    }
+
+    @Test
+    void startsEachTransactionWithAnEmptyEnvelope() throws IOException {
+        TestClient client = openClient(server, "lmtp");
+        for (String reset : List.of("RSET", "LHLO test")) {
+            assertThat(client.runLmtp("RCPT TO:<" + ALICE + ">")).startsWith("503");
+            assertThat(client.runLmtp("MAIL FROM:<>")).startsWith("250");
+            assertThat(client.runLmtp("MAIL FROM:<>")).startsWith("503");
+            assertThat(client.runLmtp("RCPT TO:<" + ALICE + ">")).startsWith("250");
+            assertThat(client.runLmtp(reset)).startsWith("250");
+            assertThat(client.runLmtp("DATA")).startsWith("503");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", BOB + ":secret\n", BOB + ":secret\nalice@exa"})
+    void defersMailToAnUnlistedAddressWhileTheUsersFileIsRewritten(String text) throws IOException {
+        Files.writeString(usersFile, text);
+        TestClient client = openClient(server, "lmtp");
+        client.runLmtp("MAIL FROM:<>");
+        assertThat(client.runLmtp("RCPT TO:<carol@example.com>")).startsWith("451");
+        assertThat(client.runLmtp("RCPT TO:<" + BOB + ">")).startsWith("250");
+    }
+
+    @Test
+    void storesAMessageWhoseMimeFieldsExceedARow() throws IOException {
+        String message = "Content-Type: application/pdf; name=" + "x".repeat(900_000) + "\r\n" + createMessage("a");
+        assertThat(deliverMessage(server, message)).startsWith("250");
+        assertThat(selectInbox(server, ALICE).requireOk("FETCH 1 (BODYSTRUCTURE BODY[])"))
+                .contains("\"PDF\"", message);
     }
 }

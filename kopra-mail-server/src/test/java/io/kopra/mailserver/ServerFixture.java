@@ -6,12 +6,19 @@ import com.google.common.collect.ImmutableList;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.ReadTransaction;
 import io.kopra.api.proto.Row;
+import io.kopra.api.table.Selection;
+import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
+import io.kopra.mailstore.FolderAttributes;
+import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.launch.MailServer;
 import io.kopra.mailstore.launch.MailServerOptions;
+import io.kopra.mailstore.proto.Folder;
+import io.kopra.mailstore.proto.FolderName;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +26,7 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -58,8 +66,40 @@ abstract class ServerFixture {
         }
     }
 
+    /** Starts a server whose requests to the store pass through {@code interceptor}. */
+    MailServer startServer(ClientInterceptor interceptor) throws IOException {
+        return startServer(
+                interceptor.createClient(), new MailServerOptions(usersFile, LOOPBACK, null, LOOPBACK, null, storage));
+    }
+
     MailServer startServer(MailServerOptions options) throws IOException {
-        MailServer started = new JamesMailServer().startServer(TestStore.CLIENT, options);
+        return startServer(TestStore.CLIENT, options);
+    }
+
+    /** Changes a folder's row in Alice's account, to create a state that only release 0.6.0 could leave. */
+    void rewriteFolder(String name, Consumer<Folder.Builder> change) {
+        TestStore.CLIENT
+                .runTransaction(aliceGroupId, TestStore.TIMEOUT, transaction -> {
+                    Folder folder = Tables.FOLDERS.readRows(transaction, Selection.ALL).stream()
+                            .filter(row -> row.getPath().getName().equals(name))
+                            .findAny()
+                            .orElseThrow();
+                    Folder.Builder changed = folder.toBuilder();
+                    change.accept(changed);
+                    FolderAttributes.replaceRow(transaction, folder, changed.build());
+                    Tables.FOLDER_NAMES.deleteRow(transaction, folder.getPath().getNamespace(), name);
+                    Tables.FOLDER_NAMES.putRow(
+                            transaction,
+                            FolderName.newBuilder()
+                                    .setPath(changed.getPath())
+                                    .setFolderId(folder.getId())
+                                    .build());
+                })
+                .requireCommitted();
+    }
+
+    private MailServer startServer(KopraClient client, MailServerOptions options) throws IOException {
+        MailServer started = new JamesMailServer().startServer(client, options);
         resources.add(started);
         return started;
     }
@@ -109,6 +149,10 @@ abstract class ServerFixture {
         byte[] bytes = new byte[bodyBytes * 3 / 4];
         new Random(1).nextBytes(bytes);
         return createMessage(subject) + Base64.getMimeEncoder().encodeToString(bytes) + "\r\n";
+    }
+
+    static String encodeUtf8(String text) {
+        return new String(text.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
     }
 
     static long parseNumber(String response, String name) {

@@ -11,6 +11,8 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,8 +22,9 @@ import org.apache.commons.io.IOUtils;
 
 /** Speaks IMAP or LMTP as text. Responses are joined with LF, and an IMAP command has the tag {@code t}. */
 final class TestClient implements AutoCloseable {
-    private static final Pattern LITERAL = Pattern.compile("\\{(\\d+)}$");
+    private static final Pattern LITERAL = Pattern.compile("\\{(\\d+)}\r\n");
 
+    private final List<String> strings = new ArrayList<>();
     private Socket socket;
     private BufferedReader reader;
 
@@ -44,16 +47,46 @@ final class TestClient implements AutoCloseable {
         socket.getOutputStream().write(text.getBytes(ISO_8859_1));
     }
 
-    /** Returns the next line with its literals, or null at the end of the stream. */
+    /** Returns the next line with its literals, or null at the end of the stream. An IMAP response must follow the grammar. */
     String readLine() throws IOException {
-        String line = reader.readLine();
-        Matcher literal = LITERAL.matcher(String.valueOf(line));
-        if (!literal.find()) {
-            return line;
+        StringBuilder response = new StringBuilder();
+        StringBuilder text = new StringBuilder();
+        while (true) {
+            StringBuilder line = new StringBuilder();
+            for (int value = 0; value != '\n'; line.append((char) value)) {
+                value = reader.read();
+                if (value < 0) {
+                    return null;
+                }
+            }
+            response.append(line);
+            text.append(line, 0, Math.max(0, line.length() - 2));
+            Matcher literal = LITERAL.matcher(line);
+            if (!literal.find()) {
+                break;
+            }
+            char[] content = new char[Integer.parseInt(literal.group(1))];
+            IOUtils.readFully(reader, content);
+            response.append(content);
+            text.append(content);
         }
-        char[] content = new char[Integer.parseInt(literal.group(1))];
-        IOUtils.readFully(reader, content);
-        return line + new String(content) + readLine();
+        if (!Character.isDigit(response.charAt(0))) {
+            strings.addAll(ResponseParser.parseResponse(response.toString()));
+        }
+        return text.toString();
+    }
+
+    /** Runs {@code command}, and returns the values of the strings in its responses. */
+    List<String> readStrings(String command) throws IOException {
+        strings.clear();
+        requireOk(command);
+        return List.copyOf(strings);
+    }
+
+    /** Makes the server's next write fail. */
+    void resetConnection() throws IOException {
+        socket.setSoLinger(true, 0);
+        socket.close();
     }
 
     /** Returns the lines through the first that matches {@code lastLineRegex}, or through the end of the stream. */

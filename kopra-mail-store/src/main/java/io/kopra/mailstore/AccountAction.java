@@ -12,6 +12,7 @@ import io.kopra.api.proto.QueryResult;
 import io.kopra.api.table.Selection;
 import io.kopra.mailstore.proto.AccountCall;
 import io.kopra.mailstore.proto.AccountResult;
+import io.kopra.mailstore.proto.Annotation;
 import io.kopra.mailstore.proto.AppendMessage;
 import io.kopra.mailstore.proto.CopyMessages;
 import io.kopra.mailstore.proto.Folder;
@@ -40,12 +41,14 @@ final class AccountAction {
     private final Transaction transaction;
     private final AccountCall call;
     private final AccountUpdate account;
+    private final FolderRights rights;
     private final AccountResult.Builder result = AccountResult.newBuilder();
 
     AccountAction(Transaction transaction, AccountCall call) {
         this.transaction = transaction;
         this.call = call;
         this.account = new AccountUpdate(transaction, call.getWallMillis());
+        this.rights = new FolderRights(call.getGrantee());
     }
 
     AccountResult runAction() {
@@ -53,21 +56,25 @@ final class AccountAction {
                 call.hasObservedResetToken() && call.getObservedResetToken() == transaction.getResetToken());
         switch (call.getActionCase()) {
             case CREATES_FOLDER ->
-                result.setFolder(account.createFolder(
-                                call.getFolder().getId(), call.getFolder().getPath())
-                        .getFolder());
-            case RENAME_FOLDER -> updateFolder(folder -> renameFolder(folder, call.getRenameFolder()));
-            case DELETES_FOLDER -> deleteFolder(account.openFolder(call.getFolder()));
+                result.setFolder(createFolder(call.getFolder()).getFolder());
+            case RENAME_FOLDER ->
+                updateFolder(FolderRights.DELETE_FOLDER, folder -> renameFolder(folder, call.getRenameFolder()));
+            case DELETES_FOLDER -> deleteFolder(openFolder(call.getFolder(), FolderRights.DELETE_FOLDER));
             case APPEND_MESSAGE -> appendMessage(call.getAppendMessage());
-            case STORE_FLAGS -> updateFolder(folder -> storeFlags(folder, call.getStoreFlags()));
-            case COPY_MESSAGES -> copyMessages(account.openFolder(call.getFolder()), call.getCopyMessages());
-            case EXPUNGE_MESSAGES ->
-                updateFolder(folder -> expungeMessages(
-                        folder,
-                        call.getUidsList(),
-                        call.getExpungeMessages().getRequiresDeletedFlag()
-                                ? UidBlock::getDeleted
-                                : UidBlock::getPresent));
+            case STORE_FLAGS ->
+                updateFolder(
+                        FolderRights.computeRequiredRights(call.getStoreFlags()),
+                        folder -> storeFlags(folder, call.getStoreFlags()));
+            case COPY_MESSAGES -> copyMessages(call.getCopyMessages());
+            case EXPUNGE_MESSAGES -> {
+                boolean requiresDeletedFlag = call.getExpungeMessages().getRequiresDeletedFlag();
+                updateFolder(
+                        requiresDeletedFlag ? FolderRights.EXPUNGE : FolderRights.REMOVE_MESSAGES,
+                        folder -> expungeMessages(
+                                folder,
+                                call.getUidsList(),
+                                requiresDeletedFlag ? UidBlock::getDeleted : UidBlock::getPresent));
+            }
             case ACTION_NOT_SET -> {}
         }
         account.checkQuota(call.getQuotaBytes());
@@ -79,14 +86,29 @@ final class AccountAction {
         return result.build();
     }
 
-    private void updateFolder(Consumer<FolderUpdate> action) {
-        FolderUpdate folder = account.openFolder(call.getFolder());
+    private FolderUpdate openFolder(FolderReference reference, String requiredRights) {
+        FolderUpdate folder = account.openFolder(reference);
+        rights.requireRights(folder.getFolder(), requiredRights);
+        return folder;
+    }
+
+    private FolderUpdate createFolder(FolderReference reference) {
+        // A caller tries to create each ancestor of a new folder, and skips those that exist.
+        if (Tables.getFolderName(transaction, reference.getPath()).getFolderId() == 0) {
+            rights.requireCreateRight(transaction, reference.getPath());
+        }
+        return account.createFolder(reference.getId(), reference.getPath());
+    }
+
+    private void updateFolder(String requiredRights, Consumer<FolderUpdate> action) {
+        FolderUpdate folder = openFolder(call.getFolder(), requiredRights);
         action.accept(folder);
         result.setFolder(folder.getFolder());
     }
 
     private void renameFolder(FolderUpdate folder, RenameFolder rename) {
         FolderPath oldPath = folder.getFolder().getPath();
+        rights.requireCreateRight(transaction, rename.getNewPath());
         account.renameFolder(folder, rename.getNewPath());
         if (rename.getChildDelimiter().isEmpty()) {
             return;
@@ -127,8 +149,8 @@ final class AccountAction {
                 && Tables.getFolderName(transaction, path).getFolderId() == 0) {
             account.createFolder(append.getNewFolderId(), path);
         }
-        updateFolder(folder -> {
-            StoredMessage message = append.getMessage().toBuilder()
+        updateFolder(FolderRights.INSERT, folder -> {
+            StoredMessage message = rights.removeForbiddenFlags(folder.getFolder(), append.getMessage()).toBuilder()
                     .setContentId(Contents.addContent(transaction, append))
                     .setIsStreamed(append.hasStreamedTail())
                     .build();
@@ -144,10 +166,18 @@ final class AccountAction {
         });
     }
 
-    private void copyMessages(FolderUpdate source, CopyMessages copy) {
-        FolderUpdate target = account.openFolder(copy.getTarget());
+    private void copyMessages(CopyMessages copy) {
+        FolderUpdate source = openFolder(
+                call.getFolder(), FolderRights.READ + (copy.getIsMove() ? FolderRights.REMOVE_MESSAGES : ""));
+        if (copy.getCreatesTarget()) {
+            createFolder(copy.getTarget());
+            copyAnnotations(source.getFolder().getId(), copy.getTarget().getId());
+        }
+        FolderUpdate target = openFolder(copy.getTarget(), FolderRights.INSERT);
+        Folder targetRow = target.getFolder();
         changeBatch(source, call.getUidsList(), UidBlock::getPresent, change -> {
-            change.setAfter(target.addMessage(change.getBefore(), call.getWallMillis()));
+            change.setAfter(target.addMessage(
+                    rights.removeForbiddenFlags(targetRow, change.getBefore()), call.getWallMillis()));
             if (copy.getIsMove()) {
                 source.removeMessage(change.getBefore());
             } else {
@@ -155,6 +185,13 @@ final class AccountAction {
             }
         });
         result.setFolder(target.getFolder());
+    }
+
+    private void copyAnnotations(long sourceId, long targetId) {
+        for (Annotation annotation : Tables.ANNOTATIONS.readRows(transaction, Selection.matchPrefix(sourceId))) {
+            Tables.ANNOTATIONS.putRow(
+                    transaction, annotation.toBuilder().setFolderId(targetId).build());
+        }
     }
 
     private void expungeMessages(FolderUpdate folder, List<UidInterval> uids, Function<UidBlock, ByteString> bitmap) {

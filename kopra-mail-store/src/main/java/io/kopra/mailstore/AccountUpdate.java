@@ -27,6 +27,7 @@ final class AccountUpdate {
     private final Account storedAccount;
     private final Account.Builder account;
     private final Map<Long, FolderUpdate> foldersById = new LinkedHashMap<>();
+    private boolean createsInbox;
 
     AccountUpdate(Transaction transaction, long wallMillis) {
         this.transaction = transaction;
@@ -72,17 +73,19 @@ final class AccountUpdate {
                     "No folder is named " + reference.getPath().getName());
         }
         FolderUpdate update = foldersById.computeIfAbsent(folderId, this::loadFolder);
-        Folder folder = update.getFolder();
-        if ((reference.getUidValidity() != 0 && reference.getUidValidity() != folder.getUidValidity())
-                || (reference.hasPath() && !reference.getPath().equals(folder.getPath()))) {
-            throw Refusal.FOLDER_CHANGED.createException("Folder " + folderId + " has another UIDVALIDITY or name");
-        }
+        FolderPaths.checkReference(reference, update.getFolder());
         return update;
     }
 
+    /** The folder inherits the ACL of its nearest parent. */
     FolderUpdate createFolder(long folderId, FolderPath path) {
         Preconditions.checkArgument(folderId > 0, "folderId must be positive, but is %s", folderId);
-        Limits.checkLimit("The number of folders", account.getFolderCount() + 1L, MAX_FOLDERS);
+        if (path.getName().equals(FolderPaths.INBOX)) {
+            // Logins and deliveries need it, and a RENAME of release 0.6.0 may have left the account without one.
+            createsInbox = true;
+        } else {
+            Limits.checkLimit("The number of folders", account.getFolderCount() + 1L, MAX_FOLDERS);
+        }
         long uidValidity = allocateUidValidity(path, account.getBaseUidValidity());
         claimName(path, folderId);
         account.setFolderCount(account.getFolderCount() + 1);
@@ -90,6 +93,7 @@ final class AccountUpdate {
                 .setId(folderId)
                 .setPath(path)
                 .setUidValidity(uidValidity)
+                .putAllAcl(FolderPaths.readNearestParent(transaction, path).getAclMap())
                 .build();
         Tables.FOLDERS.putRow(transaction, folder);
         FolderAttributes.addBytes(account, FolderAttributes.countBytes(folder));
@@ -125,7 +129,9 @@ final class AccountUpdate {
 
     void flushRows() {
         foldersById.values().forEach(FolderUpdate::flushRows);
-        FolderAttributes.checkLimit(account);
+        if (!createsInbox) {
+            FolderAttributes.checkLimit(storedAccount, account);
+        }
         if (!account.build().equals(storedAccount)) {
             Tables.ACCOUNT.putRow(transaction, account.build());
         }
@@ -157,7 +163,8 @@ final class AccountUpdate {
     }
 
     private void claimName(FolderPath path, long folderId) {
-        if (Tables.getFolderName(transaction, path).getFolderId() != 0) {
+        if (FolderPaths.isInboxAlias(path)
+                || Tables.getFolderName(transaction, path).getFolderId() != 0) {
             throw Refusal.FOLDER_EXISTS.createException("A folder is already named " + path.getName());
         }
         putName(path, FolderName.newBuilder().setFolderId(folderId));

@@ -13,9 +13,10 @@ public final class FolderAttributes {
 
     /** Stores a folder's changed attributes outside an action. */
     public static void replaceRow(Transaction transaction, Folder oldRow, Folder newRow) {
-        Account.Builder account = Tables.getAccount(transaction).toBuilder();
+        Account storedAccount = Tables.getAccount(transaction);
+        Account.Builder account = storedAccount.toBuilder();
         addBytes(account, countBytes(newRow) - countBytes(oldRow));
-        checkLimit(account);
+        checkLimit(storedAccount, account);
         Tables.FOLDERS.putRow(transaction, newRow);
         Tables.ACCOUNT.putRow(transaction, account.build());
     }
@@ -33,7 +34,11 @@ public final class FolderAttributes {
         account.setFolderAttributeBytes(account.getFolderAttributeBytes() + byteCount);
     }
 
-    static void checkLimit(Account.Builder account) {
+    /** Refuses only an increase, because the creation of INBOX may exceed the limit. */
+    static void checkLimit(Account storedAccount, Account.Builder account) {
+        if (account.getFolderAttributeBytes() <= storedAccount.getFolderAttributeBytes()) {
+            return;
+        }
         Limits.checkLimit(
                 "The size in bytes of all folders' names, keywords and ACLs",
                 account.getFolderAttributeBytes(),

@@ -10,7 +10,7 @@ public enum Refusal {
     /** No folder has the id, or its UIDVALIDITY or path is not the expected one. */
     FOLDER_CHANGED,
     FOLDER_EXISTS,
-    /** The ACL of a shared folder does not allow the command. The server checks this before it calls the procedure. */
+    /** The ACL of a shared folder does not allow the command. */
     RIGHT_MISSING,
     OVER_QUOTA,
     /** A new UIDVALIDITY needs the group's token in {@code observed_reset_token}, and a later {@code wall_millis}. */

@@ -64,7 +64,7 @@ public final class Tables {
     public static final Table<Annotation> ANNOTATIONS =
             declareTable("annotation", Annotation.getDefaultInstance(), "folder_id", "key", "private_user");
 
-    /** A superset of the folders of other accounts whose ACL names this one. */
+    /** Has a row for at least each other account in which an ACL names this one. */
     public static final Table<Grant> GRANTS = declareTable("grant", Grant.getDefaultInstance(), "owner", "folder_id");
 
     private Tables() {}

@@ -28,7 +28,7 @@ record DemoMailAccount(KopraClient client, MailServer server, String password) i
     static DemoMailAccount startServer(LocalCluster cluster) throws IOException {
         String password = Long.toUnsignedString(new SecureRandom().nextLong(), Character.MAX_RADIX);
         Path usersFile =
-                Files.writeString(cluster.getDirectory().resolve("mail-users"), ADDRESS + ":" + password + "\n");
+                Files.writeString(cluster.getDirectory().resolve("mail-users"), ADDRESS + ":{PLAIN}" + password + "\n");
         InetSocketAddress freePort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         MailServerOptions options = new MailServerOptions(
                 usersFile,

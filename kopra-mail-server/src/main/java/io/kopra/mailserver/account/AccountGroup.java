@@ -10,6 +10,7 @@ import io.kopra.api.ReadVersion;
 import io.kopra.api.StreamedValue;
 import io.kopra.api.Transaction;
 import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.ReadRequest;
@@ -20,6 +21,7 @@ import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
 import io.kopra.client.Watch;
 import io.kopra.mailstore.AccountProcedure;
+import io.kopra.mailstore.FolderRights;
 import io.kopra.mailstore.Refusal;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.launch.MailServerOptions;
@@ -39,16 +41,26 @@ import org.jspecify.annotations.Nullable;
  * The group of an account, as one session reads and writes it.
  *
  * <p>Between {@link #beginCommand} and {@link #endCommand}, only the first read is a current read. Later ones are answered
- * from what was prefetched, or by the nearest replica at that position or later, and fail if the group has been reset.
+ * from what was prefetched, or by the nearest replica at the last read's position or later, and fail if the group has been reset.
  * Outside a command, every read is current, nothing is cached, and the methods are thread-safe.
  */
 public final class AccountGroup implements ReadTransaction {
     private final KopraClient client;
+    private final String owner;
     private final String groupId;
     private final MailServerOptions.Storage storage;
     private final RowCache cache = new RowCache();
 
     private boolean isInCommand;
+
+    /** Of the command's user. Outside a command, they are the owner's. */
+    private FolderRights rights = FolderRights.OWNER;
+
+    /** The highest position that the command has read. */
+    private long readPosition;
+
+    /** Of every row in {@link #cache}. */
+    private long cachePosition;
 
     /** Of the command's first read or last procedure call. Null before those, and outside a command. */
     private @Nullable ReadVersion version;
@@ -60,16 +72,19 @@ public final class AccountGroup implements ReadTransaction {
 
     AccountGroup(KopraClient client, String owner, MailServerOptions.Storage storage) {
         this.client = client;
+        this.owner = owner;
         this.groupId = storage.groupPrefix() + owner;
         this.storage = storage;
     }
 
-    void beginCommand() {
+    void beginCommand(String user) {
         isInCommand = true;
+        rights = user.equals(owner) ? FolderRights.OWNER : new FolderRights(user);
     }
 
     void endCommand() {
         isInCommand = false;
+        rights = FolderRights.OWNER;
         followUpQueries = List.of();
         hasCommitted = false;
         hasUnknownOutcome = false;
@@ -80,7 +95,14 @@ public final class AccountGroup implements ReadTransaction {
     /** Makes the next read a current read. */
     public void expireReads() {
         version = null;
+        readPosition = 0;
+        cachePosition = 0;
         cache.clearResults();
+    }
+
+    /** Returns the rights of the command's user, which each procedure call checks. */
+    public FolderRights getRights() {
+        return rights;
     }
 
     public boolean hasCommitted() {
@@ -105,7 +127,12 @@ public final class AccountGroup implements ReadTransaction {
     /** Caches the results of {@code queries} with one request, unless all are cached. Outside a command, it does nothing. */
     public void prefetchRows(List<Query> queries) {
         if (isInCommand && !queries.stream().allMatch(this::isCached)) {
-            cache.addResults(queries, executeRead(queries));
+            List<QueryResult> results = executeRead(queries);
+            if (readPosition > cachePosition) {
+                cache.clearResults();
+                cachePosition = readPosition;
+            }
+            cache.addResults(queries, results);
         }
     }
 
@@ -115,13 +142,20 @@ public final class AccountGroup implements ReadTransaction {
 
     /** Commits {@code call}, or throws {@link KopraException}. */
     AccountResult callProcedure(AccountCall.Builder call) {
-        CommitOutcome.Committed commit = requireCommitted(submitCall(call.clone()));
+        return callProcedure(call, rights);
+    }
+
+    AccountResult callProcedure(AccountCall.Builder call, FolderRights callerRights) {
+        CommitOutcome.Committed commit =
+                requireCommitted(submitCall(call.clone().setGrantee(callerRights.grantee())));
         if (commit.isResultErased()) {
-            throw Refusal.FOLDER_CHANGED.createException("The group " + groupId + " has been deleted");
+            hasUnknownOutcome |= isInCommand;
+            throw new KopraException(
+                    ErrorCode.UNAVAILABLE, "The result of a commit in the group " + groupId + " has been erased");
         }
         AccountResult result = AccountProcedure.parseResult(commit.result());
         if (isInCommand) {
-            version = new ReadVersion(commit.position(), commit.historyId(), result.getResetToken());
+            setVersion(new ReadVersion(commit.position(), commit.historyId(), result.getResetToken()));
             cache.addResults(followUpQueries, result.getFollowUpResultsList());
         }
         return result;
@@ -237,6 +271,12 @@ public final class AccountGroup implements ReadTransaction {
         }
     }
 
+    private void setVersion(ReadVersion newVersion) {
+        version = newVersion;
+        readPosition = newVersion.position();
+        cachePosition = readPosition;
+    }
+
     private ReadVersion requireVersion() {
         return Objects.requireNonNull(version, "No command has read the group");
     }
@@ -258,12 +298,13 @@ public final class AccountGroup implements ReadTransaction {
             return executeCurrentRead(queries);
         }
         ReadRequest.Builder request =
-                ReadRequest.newBuilder().setConsistency(Consistency.AT_LEAST).setPosition(version.position());
+                ReadRequest.newBuilder().setConsistency(Consistency.AT_LEAST).setPosition(readPosition);
         Response response = recordFailure(
                 () -> client.executeRead(groupId, request.addAllQueries(queries).build(), storage.timeout()));
-        if (response.getResetToken() != version.resetToken() || response.getPosition() < version.position()) {
+        if (response.getResetToken() != version.resetToken() || response.getPosition() < readPosition) {
             throw Refusal.FOLDER_CHANGED.createException("The group " + groupId + " was reset during the command");
         }
+        readPosition = response.getPosition();
         return response.getResultsList();
     }
 
@@ -282,7 +323,7 @@ public final class AccountGroup implements ReadTransaction {
             return executeRead(queries);
         }
         if (isInCommand) {
-            version = new ReadVersion(response.getPosition(), response.getHistoryId(), response.getResetToken());
+            setVersion(new ReadVersion(response.getPosition(), response.getHistoryId(), response.getResetToken()));
             cache.addResults(List.of(accountQuery), List.of(account));
         }
         return response.getResultsList().subList(0, queries.size());

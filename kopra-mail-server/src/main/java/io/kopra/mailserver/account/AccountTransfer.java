@@ -2,6 +2,10 @@ package io.kopra.mailserver.account;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
+import io.kopra.api.KopraException;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.mailstore.Refusal;
 import io.kopra.mailstore.proto.AppendMessage;
 import io.kopra.mailstore.proto.FolderReference;
 import io.kopra.mailstore.proto.MessageChange;
@@ -11,9 +15,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Copies or moves messages between two accounts, which are separate groups, with one commit for each message. */
 public record AccountTransfer(
@@ -23,6 +32,7 @@ public record AccountTransfer(
      * the originals last, so its failure can leave a message in both accounts, but never in neither.
      */
     public List<MessageChange> transferMessages(List<UidInterval> uids, boolean isMove) {
+        source.folders().requireFolder(sourceFolder);
         Iterable<StoredMessage> rows = Iterables.concat(
                 Lists.transform(uids, interval -> source.messages().iterateMessages(sourceFolder.getId(), interval)));
         Iterator<MessageContents.LoadedMessage> originals =
@@ -30,14 +40,56 @@ public record AccountTransfer(
         List<MessageChange> changes = new ArrayList<>();
         try {
             originals.forEachRemaining(original -> changes.add(copyMessage(original)));
+
+            if (isMove) {
+                verifyCopies(changes);
+            }
         } catch (RuntimeException exception) {
-            deleteMessages(target, targetFolder, Lists.transform(changes, MessageChange::getAfter));
+            deleteCopies(changes);
             throw exception;
         }
-        if (isMove) {
-            deleteMessages(source, sourceFolder, Lists.transform(changes, MessageChange::getBefore));
+        return isMove && !changes.isEmpty() ? deleteOriginals(changes) : changes;
+    }
+
+    /** Throws unless each original that still exists has a stored copy with the same checksum. */
+    private void verifyCopies(List<MessageChange> changes) {
+        Map<Long, HashCode> originalChecksums =
+                source.contents().computeChecksums(Lists.transform(changes, MessageChange::getBefore));
+        Map<Long, HashCode> copyChecksums =
+                target.contents().computeChecksums(Lists.transform(changes, MessageChange::getAfter));
+        for (MessageChange change : changes) {
+            HashCode expected = originalChecksums.get(change.getBefore().getUid());
+            if (expected != null
+                    && !expected.equals(copyChecksums.get(change.getAfter().getUid()))) {
+                throw new KopraException(
+                        ErrorCode.UNAVAILABLE,
+                        "The copy of the message with UID " + change.getBefore().getUid()
+                                + " is absent or has another checksum");
+            }
         }
-        return changes;
+    }
+
+    /** Returns the changes whose originals it has deleted. Another session has removed the others, so their copies are undone. */
+    private List<MessageChange> deleteOriginals(List<MessageChange> changes) {
+        Set<Long> deletedUids = new HashSet<>();
+        Predicate<MessageChange> isMoved =
+                change -> deletedUids.contains(change.getBefore().getUid());
+        try {
+            source.messages()
+                    .expungeMessages(
+                            sourceFolder,
+                            collectUids(changes, MessageChange::getBefore),
+                            /* requiresDeletedFlag= */ false,
+                            change -> deletedUids.add(change.getBefore().getUid()));
+        } catch (KopraException exception) {
+            // Only these refusals, both of a revoked right, show that the batch has failed in an unchanged folder.
+            if (Refusal.RIGHT_MISSING.isCauseOf(exception) || Refusal.FOLDER_NOT_FOUND.isCauseOf(exception)) {
+                deleteCopies(changes.stream().filter(isMoved.negate()).toList());
+            }
+            throw exception;
+        }
+        deleteCopies(changes.stream().filter(isMoved.negate()).toList());
+        return changes.stream().filter(isMoved).toList();
     }
 
     private MessageChange copyMessage(MessageContents.LoadedMessage original) {
@@ -53,10 +105,12 @@ public record AccountTransfer(
         }
     }
 
-    private static void deleteMessages(MailAccount account, FolderReference folder, List<StoredMessage> messages) {
-        if (!messages.isEmpty()) {
-            List<UidInterval> uids = UidIntervals.collectUids(messages.stream().mapToLong(StoredMessage::getUid));
-            account.messages().expungeMessages(folder, uids, /* requiresDeletedFlag= */ false, _ -> {});
-        }
+    private void deleteCopies(List<MessageChange> changes) {
+        target.messages().deleteCopies(targetFolder, collectUids(changes, MessageChange::getAfter));
+    }
+
+    private static List<UidInterval> collectUids(
+            List<MessageChange> changes, Function<MessageChange, StoredMessage> getMessage) {
+        return UidIntervals.collectUids(changes.stream().map(getMessage).mapToLong(StoredMessage::getUid));
     }
 }

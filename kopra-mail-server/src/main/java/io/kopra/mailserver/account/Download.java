@@ -1,14 +1,15 @@
 package io.kopra.mailserver.account;
 
 import com.google.protobuf.ByteString;
-import io.kopra.api.Key;
 import io.kopra.api.StreamedValue;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A large message, whose chunks are fetched as far as a reader gets. Chunks never change, so unlike {@link
@@ -41,15 +42,36 @@ final class Download implements AutoCloseable {
         spool.close();
     }
 
-    /** Throws no IOException, for which James would silently omit the message from its response. */
-    private void fetchChunks() {
-        long chunkCount = Math.ceilDiv(tail.sizeBytes(), StreamedValue.CHUNK_BYTES);
-        List<Key> keys = LongStream.range(nextChunkIndex, chunkCount)
-                .limit(nextChunkIndex == 0 ? 1 : MAX_CHUNKS_PER_READ)
+    /** Passes each chunk to {@code consumer} without a spool. Returns false if the message has been expunged. */
+    static boolean forEachChunk(AccountGroup group, StreamedValue tail, Consumer<ByteString> consumer) {
+        for (int index = 0; index < countChunks(tail); index += MAX_CHUNKS_PER_READ) {
+            for (ByteString chunk : readChunks(group, tail, index, MAX_CHUNKS_PER_READ)) {
+                if (chunk == null) {
+                    return false;
+                }
+                consumer.accept(chunk);
+            }
+        }
+        return true;
+    }
+
+    private static long countChunks(StreamedValue tail) {
+        return Math.ceilDiv(tail.sizeBytes(), StreamedValue.CHUNK_BYTES);
+    }
+
+    private static List<@Nullable ByteString> readChunks(
+            AccountGroup group, StreamedValue tail, int firstIndex, int maxCount) {
+        return group.getValues(LongStream.range(firstIndex, countChunks(tail))
+                .limit(maxCount)
                 .mapToObj(index ->
                         StreamedValue.createChunkPrefix(tail.uploadId()).appendElements(index))
-                .toList();
-        for (ByteString chunk : group.getValues(keys)) {
+                .toList());
+    }
+
+    /** Throws no IOException, for which James would silently omit the message from its response. */
+    private void fetchChunks() {
+        for (ByteString chunk :
+                readChunks(group, tail, nextChunkIndex, nextChunkIndex == 0 ? 1 : MAX_CHUNKS_PER_READ)) {
             try {
                 if (chunk == null) {
                     throw new EOFException("The message was expunged while it was read");

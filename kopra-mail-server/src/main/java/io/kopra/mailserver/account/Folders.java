@@ -2,6 +2,8 @@ package io.kopra.mailserver.account;
 
 import io.kopra.api.proto.Query;
 import io.kopra.api.table.Selection;
+import io.kopra.mailstore.FolderPaths;
+import io.kopra.mailstore.Refusal;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.proto.AccountCall;
 import io.kopra.mailstore.proto.AccountResult;
@@ -34,21 +36,21 @@ public final class Folders {
         return ThreadLocalRandom.current().nextLong(1, 1L << 56);
     }
 
-    /** A commit with this reference is refused if the UIDs of {@code folder} are no longer valid. */
+    /** A commit with this reference is refused if {@code folder} has another name, or its UIDs are no longer valid. */
     public static FolderReference createReference(Folder folder) {
         return FolderReference.newBuilder()
                 .setId(folder.getId())
+                .setPath(folder.getPath())
                 .setUidValidity(folder.getUidValidity())
                 .build();
     }
 
     /**
      * Makes {@link #findFolder} answer from {@link #knownFolders} until the command ends. That is for a command whose one
-     * commit checks the answer, and which runs again if it commits nothing. No commit checks the ACL that a new folder
-     * inherits, so an account that shares folders does not speculate.
+     * commit checks the answer, and which runs again if it commits nothing.
      */
     public void beginSpeculation() {
-        isSpeculating = knownFolders.values().stream().allMatch(folder -> folder.getAclCount() == 0);
+        isSpeculating = true;
     }
 
     public void endSpeculation() {
@@ -87,6 +89,30 @@ public final class Folders {
         knownFolders.clear();
         folders.forEach(this::rememberFolder);
         return folders;
+    }
+
+    /** Returns the current row of the folder, or throws {@link Refusal#FOLDER_CHANGED}. */
+    Folder requireFolder(FolderReference reference) {
+        Folder folder = Tables.FOLDERS.getRow(group, reference.getId());
+        if (folder == null) {
+            throw Refusal.FOLDER_CHANGED.createException("Folder " + reference.getId() + " does not exist");
+        }
+        FolderPaths.checkReference(reference, folder);
+        return folder;
+    }
+
+    /** Gives each folder that release 0.6.0 has renamed to an alias of INBOX a name by which commands reach it. */
+    public void renameInboxAliases() {
+        for (Folder folder : listFolders()) {
+            if (FolderPaths.isInboxAlias(folder.getPath())) {
+                String newName = folder.getPath().getName() + "-" + Long.toHexString(folder.getId());
+                renameFolder(
+                        createReference(folder),
+                        RenameFolder.newBuilder()
+                                .setNewPath(folder.getPath().toBuilder().setName(newName))
+                                .build());
+            }
+        }
     }
 
     public Folder createFolder(FolderPath path) {

@@ -2,6 +2,9 @@ package io.kopra.mailserver.account;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.Key;
@@ -17,6 +20,7 @@ import io.kopra.mailstore.proto.FolderReference;
 import io.kopra.mailstore.proto.StoredMessage;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -107,6 +111,29 @@ public final class MessageContents {
             loadListener.accept(loaded);
             return loaded;
         });
+    }
+
+    /** Returns the SHA-256 of the stored bytes of each of {@code messages} that still has a content, by UID. It uses no spool. */
+    Map<Long, HashCode> computeChecksums(List<StoredMessage> messages) {
+        Map<Long, HashCode> checksums = new HashMap<>();
+        loadBatches(messages.iterator(), /* includesBody= */ true).forEachRemaining(loaded -> {
+            Hasher hasher = Hashing.sha256().newHasher();
+            if (loaded.bytes() instanceof StreamedContent content) {
+                hasher.putBytes(loaded.head().getData().asReadOnlyByteBuffer());
+                if (!Download.forEachChunk(
+                        group, content.tail, chunk -> hasher.putBytes(chunk.asReadOnlyByteBuffer()))) {
+                    return;
+                }
+            } else {
+                try (InputStream input = loaded.bytes().getInputStream()) {
+                    hasher.putBytes(input.readAllBytes());
+                } catch (IOException exception) {
+                    throw new UncheckedIOException(exception);
+                }
+            }
+            checksums.put(loaded.message().getUid(), hasher.hash());
+        });
+        return checksums;
     }
 
     private Iterator<LoadedMessage> loadBatches(Iterator<StoredMessage> messages, boolean includesBody) {
@@ -200,27 +227,37 @@ public final class MessageContents {
                     .concat(Tables.CONTENT_TAILS.parseRow(tailValue).getData());
             return new LoadedMessage(message, head, new ByteContent(bytes.toByteArray()));
         }
-        return new LoadedMessage(message, head, new Content() {
-            @Override
-            public long size() {
-                return message.getSizeBytes();
-            }
-
-            @Override
-            public InputStream getInputStream() throws IOException {
-                StreamedValue tail = StreamedValue.decodeReference(tailValue);
-                if (download == null || !download.getTail().equals(tail)) {
-                    releaseDownload();
-                    download = new Download(group, head.getData(), tail);
-                }
-                return download.openStream();
-            }
-        });
+        return new LoadedMessage(
+                message, head, new StreamedContent(head.getData(), StreamedValue.decodeReference(tailValue)));
     }
 
     private static Key createTailKey(StoredMessage message) {
         return message.getIsStreamed()
                 ? Tables.createStreamedTailKey(message.getContentId())
                 : Tables.CONTENT_TAILS.createKey(message.getContentId());
+    }
+
+    private final class StreamedContent implements Content {
+        private final ByteString head;
+        private final StreamedValue tail;
+
+        StreamedContent(ByteString head, StreamedValue tail) {
+            this.head = head;
+            this.tail = tail;
+        }
+
+        @Override
+        public long size() {
+            return head.size() + tail.sizeBytes();
+        }
+
+        @Override
+        public InputStream getInputStream() throws IOException {
+            if (download == null || !download.getTail().equals(tail)) {
+                releaseDownload();
+                download = new Download(group, head, tail);
+            }
+            return download.openStream();
+        }
     }
 }

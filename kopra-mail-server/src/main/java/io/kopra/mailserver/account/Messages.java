@@ -3,11 +3,13 @@ package io.kopra.mailserver.account;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.Query;
 import io.kopra.api.table.Selection;
+import io.kopra.mailstore.FolderRights;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.UidBlocks;
 import io.kopra.mailstore.proto.AccountCall;
 import io.kopra.mailstore.proto.AccountResult;
 import io.kopra.mailstore.proto.CopyMessages;
+import io.kopra.mailstore.proto.ExpungeMessages;
 import io.kopra.mailstore.proto.Folder;
 import io.kopra.mailstore.proto.FolderReference;
 import io.kopra.mailstore.proto.MessageChange;
@@ -62,7 +64,7 @@ public record Messages(AccountGroup group) {
             return target;
         }
         FolderReference targetReference = Folders.createReference(target);
-        call.getCopyMessagesBuilder().setTarget(targetReference);
+        call.getCopyMessagesBuilder().setTarget(targetReference).clearCreatesTarget();
         // A copy into the source folder must not reach its own copies.
         long lastUid = target.getId() == source.getId()
                 ? firstBatch.getChanges(0).getAfter().getUid() - 1
@@ -72,20 +74,31 @@ public record Messages(AccountGroup group) {
             return target;
         } catch (KopraException exception) {
             if (!copy.getIsMove()) {
-                expungeMessages(
-                        targetReference,
-                        UidIntervals.collectUids(targetUids.build()),
-                        /* requiresDeletedFlag= */ false,
-                        _ -> {});
+                deleteCopies(targetReference, UidIntervals.collectUids(targetUids.build()));
             }
             throw exception;
         }
     }
 
+    /** Undoes copies that this command has made, which needs no right, and follows a renamed folder. */
+    void deleteCopies(FolderReference folder, List<UidInterval> uids) {
+        if (!uids.isEmpty()) {
+            AccountCall.Builder call = AccountCall.newBuilder()
+                    .setFolder(folder.toBuilder().clearPath())
+                    .setExpungeMessages(ExpungeMessages.getDefaultInstance());
+            runBatches(call, FolderRights.OWNER, uids, _ -> {});
+        }
+    }
+
     private void runBatches(AccountCall.Builder call, List<UidInterval> uids, Consumer<MessageChange> consumer) {
+        runBatches(call, group.getRights(), uids, consumer);
+    }
+
+    private void runBatches(
+            AccountCall.Builder call, FolderRights rights, List<UidInterval> uids, Consumer<MessageChange> consumer) {
         for (long nextUid = 1; nextUid != 0; ) {
             AccountResult result = group.callProcedure(
-                    call.clearUids().addAllUids(UidIntervals.clipIntervals(uids, nextUid, UidBlocks.MAX_UID)));
+                    call.clearUids().addAllUids(UidIntervals.clipIntervals(uids, nextUid, UidBlocks.MAX_UID)), rights);
             result.getChangesList().forEach(consumer);
             nextUid = result.getNextUid();
         }

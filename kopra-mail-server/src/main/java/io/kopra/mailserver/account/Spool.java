@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.function.IOSupplier;
 import org.apache.james.mailbox.model.Content;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +24,18 @@ public final class Spool extends OutputStream implements Content {
     /** Starts with the bytes after those in {@link #file}. */
     private byte[] memory = new byte[0];
 
+    private final IOSupplier<FileChannel> fileOpener;
     private @Nullable FileChannel file;
     private long fileBytes;
     private int memoryBytes;
+
+    public Spool() {
+        this(Spool::openTemporaryFile);
+    }
+
+    Spool(IOSupplier<FileChannel> fileOpener) {
+        this.fileOpener = fileOpener;
+    }
 
     @Override
     public long size() {
@@ -37,6 +47,7 @@ public final class Spool extends OutputStream implements Content {
         write(new byte[] {(byte) value}, 0, 1);
     }
 
+    /** If the file cannot be written, this throws, but the bytes are appended in memory. */
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
         memory = Bytes.ensureCapacity(memory, memoryBytes + length, Math.min(memoryBytes, MAX_MEMORY_BYTES / 4));
@@ -44,13 +55,10 @@ public final class Spool extends OutputStream implements Content {
         memoryBytes += length;
         if (memoryBytes > MAX_MEMORY_BYTES) {
             if (file == null) {
-                file = FileChannel.open(
-                        Files.createTempFile("kopra-mail-", ".tmp"),
-                        StandardOpenOption.READ,
-                        StandardOpenOption.WRITE,
-                        StandardOpenOption.DELETE_ON_CLOSE);
+                file = fileOpener.get();
             }
-            Channels.newOutputStream(file).write(memory, 0, memoryBytes);
+            // A failed write may have left bytes after fileBytes, which this one replaces.
+            Channels.newOutputStream(file.position(fileBytes)).write(memory, 0, memoryBytes);
             fileBytes += memoryBytes;
             memoryBytes = 0;
         }
@@ -93,9 +101,18 @@ public final class Spool extends OutputStream implements Content {
         IOUtils.closeQuietly(file);
     }
 
+    static FileChannel openTemporaryFile() throws IOException {
+        return FileChannel.open(
+                Files.createTempFile("kopra-mail-", ".tmp"),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+    }
+
     private int readBytes(ByteBuffer target, long position) throws IOException {
         if (file != null && position < fileBytes) {
-            return file.read(target, position);
+            return file.read(
+                    target.limit((int) Math.min(target.limit(), target.position() + fileBytes - position)), position);
         }
         int byteCount = (int) Math.min(target.remaining(), size() - position);
         target.put(memory, (int) (position - fileBytes), byteCount);

@@ -19,6 +19,8 @@ import org.apache.james.imap.main.PathConverter;
 import org.apache.james.imap.processor.EnableProcessor;
 import org.apache.james.mailbox.model.MailboxPath;
 import org.jspecify.annotations.Nullable;
+import reactor.core.publisher.Mono;
+import reactor.core.publisher.Sinks;
 
 /** What the commands of one connection share. */
 record CommandContext(
@@ -65,13 +67,20 @@ record CommandContext(
     /** Sends the untagged responses through {@code rewriter}, and returns the tagged one without sending it. */
     StatusResponse runJamesProcessor(ImapRequest request, UnaryOperator<ImapResponseMessage> rewriter) {
         List<StatusResponse> taggedResponses = new ArrayList<>();
+        // James's FETCH never completes if its responder throws, so the exception must also end the wait.
+        Sinks.Empty<Void> responderFailure = Sinks.empty();
         ImapProcessor.Responder responder = new ImapProcessor.Responder() {
             @Override
             public void respond(ImapResponseMessage response) {
                 if (response instanceof StatusResponse status && status.getTag() != null) {
                     taggedResponses.add(status);
                 } else {
-                    writer.respond(rewriter.apply(response));
+                    try {
+                        writer.respond(rewriter.apply(response));
+                    } catch (RuntimeException exception) {
+                        var _ = responderFailure.tryEmitError(exception);
+                        throw exception;
+                    }
                 }
             }
 
@@ -80,7 +89,8 @@ record CommandContext(
                 writer.flush();
             }
         };
-        processor.process(request, responder, session);
+        Mono.firstWithSignal(responderFailure.asMono(), processor.processReactive(request, responder, session))
+                .block();
         if (!taggedResponses.isEmpty()
                 && taggedResponses.getFirst().getServerResponseType() == StatusResponse.Type.OK) {
             return taggedResponses.getFirst();

@@ -9,15 +9,18 @@ import io.kopra.mailserver.account.Messages;
 import io.kopra.mailserver.account.Queries;
 import io.kopra.mailserver.james.Conversions;
 import io.kopra.mailserver.james.KopraMailboxId;
+import io.kopra.mailstore.FolderRights;
 import io.kopra.mailstore.Refusal;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.UidBlocks;
 import io.kopra.mailstore.proto.Folder;
 import io.kopra.mailstore.proto.FolderPath;
+import jakarta.mail.Flags;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.james.imap.api.ImapSessionState;
 import org.apache.james.imap.api.display.HumanReadableText;
 import org.apache.james.imap.api.message.request.ImapRequest;
@@ -41,6 +44,7 @@ import org.apache.james.imap.message.request.MoveRequest;
 import org.apache.james.imap.message.request.RenameRequest;
 import org.apache.james.imap.message.request.ReplaceRequest;
 import org.apache.james.imap.message.request.SearchRequest;
+import org.apache.james.imap.message.request.SetACLRequest;
 import org.apache.james.imap.message.request.StatusRequest;
 import org.apache.james.imap.message.request.StoreRequest;
 import org.apache.james.imap.message.request.SubscribeRequest;
@@ -48,7 +52,7 @@ import org.apache.james.imap.message.request.UnselectRequest;
 import org.apache.james.imap.message.request.UnsubscribeRequest;
 import org.apache.james.imap.processor.base.SelectedMailboxImpl;
 import org.apache.james.mailbox.exception.MessageRangeException;
-import org.apache.james.mailbox.model.MailboxACL.Right;
+import org.apache.james.mailbox.model.MailboxACL;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +70,7 @@ final class CommandExecutor {
     }
 
     void executeCommand(ImapRequest request) throws IOException {
-        context.accounts().beginCommand();
+        context.accounts().beginCommand(context.getUser());
         try {
             if (session.getState() == ImapSessionState.NON_AUTHENTICATED) {
                 new LoginResponder(context, request).processRequest();
@@ -91,6 +95,10 @@ final class CommandExecutor {
     }
 
     private StatusResponse runCatchingFailures(ImapRequest request) throws IOException {
+        String argumentError = findArgumentError(request);
+        if (argumentError != null) {
+            return Responses.createNo(request.getTag(), "CANNOT", argumentError);
+        }
         try {
             if (selected != null) {
                 selected.getAccount().group().setFollowUpQueries(selected.createQueries());
@@ -129,7 +137,7 @@ final class CommandExecutor {
             case FetchRequest fetch -> new FetchCommand(context, folder, fetch).fetchMessages();
             case UnselectRequest _ -> unselectFolder(request);
             case CloseRequest _ -> {
-                if (!folder.isReadOnly() && folder.hasRight(Right.PerformExpunge)) {
+                if (!folder.isReadOnly() && folder.hasRights(FolderRights.EXPUNGE)) {
                     var _ = runFolderCommand(new ExpungeRequest(request.getTag(), null), folder);
                 }
                 yield unselectFolder(request);
@@ -163,19 +171,17 @@ final class CommandExecutor {
             case SubscribeRequest _, UnsubscribeRequest _ -> runSpeculatively(request);
             case StatusRequest status -> runAfterPrefetch(request, predictFolderQueries(status.getMailboxName()));
             case GetQuotaRootRequest quota -> runAfterPrefetch(request, predictFolderQueries(quota.getMailboxName()));
-            case RenameRequest rename
-            when isOwnFolderOtherThanInbox(rename.getExistingName())
-                    && isOwnFolderOtherThanInbox(rename.getNewName()) ->
-                new FolderCommands(context).renameFolder(rename);
+            case RenameRequest rename -> new FolderCommands(context).renameFolder(rename, selected);
             case DeleteRequest delete
             when isOwnFolderOtherThanInbox(delete.getMailboxName()) -> new FolderCommands(context).deleteFolder(delete);
-            case ListRequest _, LsubRequest _ ->
-                runAfterPrefetch(
-                        request,
-                        List.of(
-                                Queries.createPrefixQuery(Tables.FOLDERS),
-                                Queries.createPrefixQuery(Tables.SUBSCRIPTIONS),
-                                Queries.createPrefixQuery(Tables.GRANTS)));
+            case ListRequest _, LsubRequest _ -> {
+                prefetchRows(List.of(
+                        Queries.createPrefixQuery(Tables.FOLDERS),
+                        Queries.createPrefixQuery(Tables.SUBSCRIPTIONS),
+                        Queries.createPrefixQuery(Tables.GRANTS)));
+                context.getOwnAccount().folders().renameInboxAliases();
+                yield context.runJamesProcessor(request);
+            }
             case ReplaceRequest _ ->
                 Responses.STATUS.taggedBad(request.getTag(), null, HumanReadableText.UNKNOWN_COMMAND);
             default -> runAfterPrefetch(request, List.of());
@@ -183,6 +189,12 @@ final class CommandExecutor {
     }
 
     private StatusResponse runAfterPrefetch(ImapRequest request, List<Query> queries) {
+        prefetchRows(queries);
+        return context.runJamesProcessor(request);
+    }
+
+    /** Also synchronizes the selected folder. */
+    private void prefetchRows(List<Query> queries) {
         List<Query> allQueries = new ArrayList<>(queries);
         if (selected != null && selected.isOwnedByUser()) {
             allQueries.addAll(selected.createQueries());
@@ -191,7 +203,6 @@ final class CommandExecutor {
         if (selected != null) {
             selected.synchronizeFolder();
         }
-        return context.runJamesProcessor(request);
     }
 
     /** Runs {@code request} on the folders as the session last saw them, and again on the current ones if that had no effect. */
@@ -250,6 +261,26 @@ final class CommandExecutor {
     private List<Query> predictFolderQueries(String mailboxName) {
         FolderPath path = context.findOwnPath(mailboxName);
         return path == null ? List.of() : context.getOwnAccount().folders().predictQueries(path);
+    }
+
+    /** Describes an argument that James's parser accepts, but that other sessions could not be sent or could not interpret. */
+    private static @Nullable String findArgumentError(ImapRequest request) {
+        return switch (request) {
+            case StoreRequest store -> findKeywordError(store.getFlags());
+            case AppendRequest append -> findKeywordError(append.getFlags());
+            case SetACLRequest setAcl
+            when setAcl.getAclCommand().getEntryKey().getNameType() == MailboxACL.NameType.group ->
+                "An ACL cannot name a group";
+            default -> null;
+        };
+    }
+
+    private static @Nullable String findKeywordError(Flags flags) {
+        return Stream.of(flags.getUserFlags())
+                .filter(name -> !Conversions.isKeyword(name))
+                .findFirst()
+                .map(name -> "The flag " + name + " is neither a system flag nor an atom")
+                .orElse(null);
     }
 
     private static void reportChanges(ImapRequest request, SelectedFolder folder) {

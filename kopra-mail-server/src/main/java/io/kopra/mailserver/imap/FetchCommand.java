@@ -12,7 +12,10 @@ import io.kopra.mailserver.account.Messages;
 import io.kopra.mailserver.account.UidIntervals;
 import io.kopra.mailserver.james.Conversions;
 import io.kopra.mailstore.FlagNames;
+import io.kopra.mailstore.FolderRights;
 import io.kopra.mailstore.Tables;
+import io.kopra.mailstore.UidBlocks;
+import io.kopra.mailstore.proto.FolderReference;
 import io.kopra.mailstore.proto.StoreFlags;
 import io.kopra.mailstore.proto.StoredMessage;
 import io.kopra.mailstore.proto.UidInterval;
@@ -21,8 +24,10 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.apache.james.imap.api.message.BodyFetchElement;
 import org.apache.james.imap.api.message.FetchData;
@@ -33,7 +38,6 @@ import org.apache.james.imap.message.response.FetchResponse;
 import org.apache.james.mailbox.MessageUid;
 import org.apache.james.mailbox.ModSeq;
 import org.apache.james.mailbox.exception.MessageRangeException;
-import org.apache.james.mailbox.model.MailboxACL.Right;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,24 +48,53 @@ record FetchCommand(CommandContext context, SelectedFolder selected, FetchReques
     /** Leaves room for the folder's queries in one request. */
     private static final int MAX_PREFETCHED_INTERVALS = Limits.MAX_QUERIES - 10;
 
+    /** The text of a BYE, because NO would state that the command had no effect. */
+    private static final String FAILED_AFTER_COMMIT = "The FETCH failed after it had marked messages as seen";
+
     StatusResponse fetchMessages() throws MessageRangeException {
+        Queue<StoredMessage> changedMessages = new ConcurrentLinkedQueue<>();
+        StatusResponse response;
+        try {
+            response = fetchMessages(changedMessages);
+        } catch (KopraException exception) {
+            if (changedMessages.isEmpty()) {
+                throw exception;
+            }
+            return Responses.createBye(FAILED_AFTER_COMMIT);
+        }
+        return response.getServerResponseType() == StatusResponse.Type.OK || changedMessages.isEmpty()
+                ? response
+                : Responses.createBye(FAILED_AFTER_COMMIT);
+    }
+
+    /** Adds each message on which it sets {@code \Seen} to {@code changedMessages}. */
+    private StatusResponse fetchMessages(Queue<StoredMessage> changedMessages) throws MessageRangeException {
         FetchData fetch = request.getFetch();
-        boolean setsSeen = fetch.isSetSeen() && !selected.isReadOnly() && selected.hasRight(Right.WriteSeenFlag);
+        boolean setsSeen = fetch.isSetSeen() && !selected.isReadOnly() && selected.hasRights(FolderRights.WRITE_SEEN);
         // James checks the rights on a shared folder, and knows which messages a modifier excludes.
         boolean setsSeenHere = setsSeen
                 && selected.isOwnedByUser()
                 && fetch.getChangedSince() < 0
                 && fetch.getPartialRange().isEmpty();
-        List<UidInterval> announcedUids = selected.clipToAnnounced(resolveUids());
-        CompletableFuture<List<StoredMessage>> seenMessages = setsSeenHere
-                ? CompletableFuture.supplyAsync(() -> storeSeenFlag(announcedUids), Thread::startVirtualThread)
-                : CompletableFuture.completedFuture(List.of());
-        UidInterval unannouncedUids = selected.getUnannouncedUids();
-        List<UidInterval> uids = prefetchMessages();
-        List<StoredMessage> changedMessages = new ArrayList<>(awaitMessages(seenMessages));
+        // New mail removes the last announced message from a lone * and from a reversed n:*.
+        boolean isSetStable = !selected.hasRangeAfterLastMessage(request.getIdSet(), request.isUseUids())
+                && Stream.of(request.getIdSet()).noneMatch(range -> range.getLowVal() == Long.MAX_VALUE);
+        List<UidInterval> earlyUids = isSetStable ? selected.clipToAnnounced(resolveUids()) : List.of();
+        UidInterval lateUids = isSetStable ? selected.getUnannouncedUids() : UidBlocks.ALL_UIDS;
+        FolderReference folder = selected.getReference();
+        CompletableFuture<Void> seenCommit = setsSeenHere
+                ? CompletableFuture.runAsync(
+                        () -> storeSeenFlag(folder, earlyUids, changedMessages), Thread::startVirtualThread)
+                : CompletableFuture.allOf();
+        List<UidInterval> uids;
+        try {
+            uids = prefetchMessages();
+        } finally {
+            awaitCommit(seenCommit);
+        }
         if (setsSeenHere) {
-            changedMessages.addAll(storeSeenFlag(
-                    UidIntervals.clipIntervals(uids, unannouncedUids.getFirst(), unannouncedUids.getLast())));
+            storeSeenFlag(
+                    folder, UidIntervals.clipIntervals(uids, lateUids.getFirst(), lateUids.getLast()), changedMessages);
         }
         Map<Integer, StoredMessage> changesByNumber = new HashMap<>();
         changedMessages.forEach(message -> selected.findSequenceNumber(message.getUid())
@@ -154,9 +187,8 @@ record FetchCommand(CommandContext context, SelectedFolder selected, FetchReques
         return selected.resolveUids(request.getIdSet(), request.isUseUids());
     }
 
-    /** Returns the messages that were unseen. It uses no state that the connection's thread changes. */
-    private List<StoredMessage> storeSeenFlag(List<UidInterval> uids) {
-        List<StoredMessage> changedMessages = new ArrayList<>();
+    /** Adds the messages that were unseen to {@code changedMessages}. It uses no state that the connection's thread changes. */
+    private void storeSeenFlag(FolderReference folder, List<UidInterval> uids, Queue<StoredMessage> changedMessages) {
         if (!uids.isEmpty()) {
             StoreFlags store = StoreFlags.newBuilder()
                     .setMode(StoreFlags.Mode.ADD)
@@ -165,13 +197,12 @@ record FetchCommand(CommandContext context, SelectedFolder selected, FetchReques
             context.accounts()
                     .openSeparateAccount(selected.getOwner())
                     .messages()
-                    .storeFlags(selected.getReference(), uids, store, change -> {
+                    .storeFlags(folder, uids, store, change -> {
                         if (change.getAfter().getModSeq() != change.getBefore().getModSeq()) {
                             changedMessages.add(change.getAfter());
                         }
                     });
         }
-        return changedMessages;
     }
 
     private FetchResponse addFlags(FetchResponse response, @Nullable StoredMessage changed) {
@@ -199,9 +230,9 @@ record FetchCommand(CommandContext context, SelectedFolder selected, FetchReques
                 response.getThreadId());
     }
 
-    private static List<StoredMessage> awaitMessages(CompletableFuture<List<StoredMessage>> messages) {
+    private static void awaitCommit(CompletableFuture<Void> commit) {
         try {
-            return messages.join();
+            commit.join();
         } catch (CompletionException exception) {
             throw exception.getCause() instanceof KopraException cause ? cause : exception;
         }

@@ -100,7 +100,7 @@ final class IdleCommand {
 
     /** Returns false if the account is unavailable. */
     private boolean reportChanges(SelectedFolder selected) {
-        context.accounts().beginCommand();
+        context.accounts().beginCommand(context.getUser());
         try {
             selected.getAccount().contents().releaseDownload();
             selected.synchronizeFolder();

@@ -6,6 +6,7 @@ import io.kopra.mailserver.account.MailAccount;
 import io.kopra.mailserver.account.Messages;
 import io.kopra.mailserver.account.UidIntervals;
 import io.kopra.mailserver.james.Conversions;
+import io.kopra.mailstore.FolderRights;
 import io.kopra.mailstore.Refusal;
 import io.kopra.mailstore.UidBlocks;
 import io.kopra.mailstore.proto.CopyMessages;
@@ -26,7 +27,6 @@ import org.apache.james.imap.message.request.MoveRequest;
 import org.apache.james.imap.message.request.StoreRequest;
 import org.apache.james.imap.processor.EnableProcessor;
 import org.apache.james.mailbox.exception.MessageRangeException;
-import org.apache.james.mailbox.model.MailboxACL.Right;
 import org.apache.james.mailbox.model.MailboxPath;
 import org.apache.james.mailbox.model.UidValidity;
 
@@ -36,10 +36,10 @@ import org.apache.james.mailbox.model.UidValidity;
  */
 record MessageCommands(CommandContext context, SelectedFolder selected) {
     StatusResponse storeFlags(StoreRequest request) throws MessageRangeException {
-        List<UidInterval> uids = selected.resolveUids(request.getIdSet(), request.isUseUids());
+        List<UidInterval> uids = resolveUids(request.getIdSet(), request.isUseUids());
         StoreFlags.Builder store =
                 Conversions.encodeFlagUpdate(request.getFlags(), request.getFlagsUpdateMode()).toBuilder();
-        selected.requireRights(FolderRights.listRequiredRights(store.build()));
+        selected.requireRights(FolderRights.computeRequiredRights(store.build()));
         if (request.getUnchangedSince() >= 0) {
             store.setUnchangedSince(request.getUnchangedSince());
             EnableProcessor.getEnabledCapabilities(context.session()).add(ImapConstants.SUPPORTS_CONDSTORE);
@@ -62,8 +62,8 @@ record MessageCommands(CommandContext context, SelectedFolder selected) {
     StatusResponse expungeMessages(ExpungeRequest request) throws MessageRangeException {
         IdRange[] uidSet = request.getUidSet();
         List<UidInterval> uids =
-                uidSet == null ? List.of(UidBlocks.ALL_UIDS) : selected.resolveUids(uidSet, /* areUids= */ true);
-        selected.requireRights(List.of(Right.PerformExpunge));
+                uidSet == null ? List.of(UidBlocks.ALL_UIDS) : resolveUids(uidSet, /* areUids= */ true);
+        selected.requireRights(FolderRights.EXPUNGE);
         getMessages()
                 .expungeMessages(
                         selected.getReference(),
@@ -74,9 +74,9 @@ record MessageCommands(CommandContext context, SelectedFolder selected) {
     }
 
     StatusResponse copyMessages(AbstractMessageRangeRequest request) throws MessageRangeException {
-        List<UidInterval> uids = selected.resolveUids(request.getIdSet(), request.isUseUids());
+        List<UidInterval> uids = resolveUids(request.getIdSet(), request.isUseUids());
         boolean isMove = request instanceof MoveRequest;
-        selected.requireRights(isMove ? List.of(Right.DeleteMessages, Right.PerformExpunge) : List.of(Right.Read));
+        selected.requireRights(isMove ? FolderRights.REMOVE_MESSAGES : FolderRights.READ);
         LongStream.Builder sourceUids = LongStream.builder();
         LongStream.Builder targetUids = LongStream.builder();
         Folder target = transferMessages(uids, request.getMailboxName(), isMove, change -> {
@@ -102,6 +102,14 @@ record MessageCommands(CommandContext context, SelectedFolder selected) {
         return Responses.createOk(request, null);
     }
 
+    /** Reads the new messages first if they decide whether {@code n:*} includes the last announced message. */
+    private List<UidInterval> resolveUids(IdRange[] ranges, boolean areUids) throws MessageRangeException {
+        if (selected.hasRangeAfterLastMessage(ranges, areUids)) {
+            selected.synchronizeFolder();
+        }
+        return selected.resolveUids(ranges, areUids);
+    }
+
     /** Returns the target folder. */
     private Folder transferMessages(
             List<UidInterval> uids, String targetName, boolean isMove, Consumer<MessageChange> consumer) {
@@ -113,11 +121,10 @@ record MessageCommands(CommandContext context, SelectedFolder selected) {
         } else {
             MailAccount account = context.accounts().getAccount(owner);
             Folder target = account.folders().findFolder(Conversions.encodePath(path));
-            FolderRights rights = new FolderRights(context.getUser(), owner);
-            if (target == null || !(rights.hasRight(target, Right.Lookup) || rights.hasRight(target, Right.Insert))) {
-                throw Refusal.FOLDER_NOT_FOUND.createException("No folder is named " + targetName);
+            if (target == null) {
+                throw Refusal.FOLDER_NOT_FOUND.createException("No folder is named " + path.getName());
             }
-            rights.requireRights(target, List.of(Right.Insert));
+            account.group().getRights().requireRights(target, FolderRights.INSERT);
             if (!owner.equals(selected.getOwner())) {
                 new AccountTransfer(
                                 selected.getAccount(),

@@ -11,7 +11,6 @@ import org.apache.james.imap.api.message.response.ImapResponseMessage;
 import org.apache.james.imap.api.process.ImapProcessor;
 import org.apache.james.imap.encode.ImapEncoder;
 import org.apache.james.imap.encode.ImapResponseWriter;
-import org.apache.james.imap.encode.base.ImapResponseComposerImpl;
 import org.apache.james.imap.encode.main.DefaultImapEncoderFactory;
 import org.apache.james.imap.message.Literal;
 
@@ -20,7 +19,7 @@ final class ResponseWriter implements ImapProcessor.Responder, ImapResponseWrite
     private static final ImapEncoder ENCODER = new DefaultImapEncoderFactory().buildImapEncoder();
 
     private final Connection connection;
-    private final ImapResponseComposerImpl composer = new ImapResponseComposerImpl(this);
+    private final ResponseComposer composer = new ResponseComposer(this);
 
     ResponseWriter(Connection connection) {
         this.connection = connection;

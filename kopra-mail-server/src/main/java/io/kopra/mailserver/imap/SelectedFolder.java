@@ -15,10 +15,12 @@ import io.kopra.mailserver.account.Queries;
 import io.kopra.mailserver.account.UidIntervals;
 import io.kopra.mailserver.james.Conversions;
 import io.kopra.mailserver.james.KopraMailboxId;
+import io.kopra.mailstore.FolderPaths;
 import io.kopra.mailstore.Refusal;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.UidBlocks;
 import io.kopra.mailstore.proto.Folder;
+import io.kopra.mailstore.proto.FolderPath;
 import io.kopra.mailstore.proto.FolderReference;
 import io.kopra.mailstore.proto.StoredMessage;
 import io.kopra.mailstore.proto.UidBlock;
@@ -33,6 +35,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.james.core.Username;
 import org.apache.james.imap.api.message.IdRange;
 import org.apache.james.imap.message.response.ExistsResponse;
@@ -44,7 +47,6 @@ import org.apache.james.mailbox.ApplicableFlagBuilder;
 import org.apache.james.mailbox.MessageUid;
 import org.apache.james.mailbox.ModSeq;
 import org.apache.james.mailbox.exception.MessageRangeException;
-import org.apache.james.mailbox.model.MailboxACL.Right;
 import org.apache.james.mailbox.model.MailboxPath;
 import org.apache.james.mailbox.store.event.EventFactory;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +63,7 @@ final class SelectedFolder {
     private final CommandContext context;
     private final SelectedMailboxImpl mailbox;
     private final KopraMailboxId id;
-    private final FolderReference reference;
+
     private final boolean isReadOnly;
     private final NavigableMap<Long, StoredMessage> unreportedFlagsByUid = new TreeMap<>();
     private final NavigableSet<Long> unreportedExpungedUids = new TreeSet<>();
@@ -79,7 +81,7 @@ final class SelectedFolder {
         this.context = context;
         this.mailbox = mailbox;
         this.id = (KopraMailboxId) mailbox.getMailboxId();
-        this.reference = Folders.createReference(folder);
+
         this.isReadOnly = isReadOnly;
         this.folder = folder;
         this.synchronizedModSeq = folder.getHighestModSeq();
@@ -100,15 +102,15 @@ final class SelectedFolder {
     }
 
     /** Uses the ACL of the last synchronization. */
-    boolean hasRight(Right right) {
-        return new FolderRights(context.getUser(), id.owner()).hasRight(folder, right);
+    boolean hasRights(String rights) {
+        return getAccount().group().getRights().hasRights(folder, rights);
     }
 
     /** Synchronizes a shared folder to check its current ACL, which can change the meaning of {@code *} in a set. */
-    void requireRights(List<Right> rights) {
+    void requireRights(String rights) {
         if (!isOwnedByUser()) {
             synchronizeFolder();
-            new FolderRights(context.getUser(), id.owner()).requireRights(folder, rights);
+            getAccount().group().getRights().requireRights(folder, rights);
         }
     }
 
@@ -117,7 +119,20 @@ final class SelectedFolder {
     }
 
     FolderReference getReference() {
-        return reference;
+        return Folders.createReference(folder);
+    }
+
+    /** Follows a RENAME by this session, which may have named the folder or one of its ancestors. */
+    void followRename(String owner, FolderPath oldPath, FolderPath newPath) {
+        String name = folder.getPath().getName();
+        if (owner.equals(id.owner())
+                && (name + FolderPaths.DELIMITER).startsWith(oldPath.getName() + FolderPaths.DELIMITER)) {
+            String newName =
+                    newPath.getName() + name.substring(oldPath.getName().length());
+            folder = folder.toBuilder()
+                    .setPath(newPath.toBuilder().setName(newName))
+                    .build();
+        }
     }
 
     /** Returns the queries that {@link #synchronizeFolder} starts with. */
@@ -241,6 +256,15 @@ final class SelectedFolder {
         return mailbox.msn(MessageUid.of(uid)).asInt();
     }
 
+    /** Returns whether {@code ranges} has an {@code n:*} with n above the last announced message, which new mail would reverse. */
+    boolean hasRangeAfterLastMessage(IdRange[] ranges, boolean areUids) {
+        long lastId = areUids ? mailbox.getLastUid().map(MessageUid::asLong).orElse(0L) : mailbox.existsCount();
+        return Stream.of(ranges)
+                .anyMatch(range -> range.getHighVal() == Long.MAX_VALUE
+                        && range.getLowVal() != Long.MAX_VALUE
+                        && range.getLowVal() > lastId);
+    }
+
     /** Converts a command's set. {@code *} is the last message that has been announced. */
     List<UidInterval> resolveUids(IdRange[] ranges, boolean areUids) throws MessageRangeException {
         long lastUid = mailbox.getLastUid().map(MessageUid::asLong).orElse(0L);
@@ -283,9 +307,10 @@ final class SelectedFolder {
     private void acceptFolder(@Nullable Folder current) {
         if (current == null
                 || current.getUidValidity() != folder.getUidValidity()
+                || !current.getPath().equals(folder.getPath())
                 || (!isOwnedByUser() && !current.getAclMap().equals(folder.getAclMap()))) {
             throw Refusal.FOLDER_CHANGED.createException(
-                    "The selected folder is deleted, or has a new UIDVALIDITY or ACL");
+                    "The selected folder is deleted, or has a new name, UIDVALIDITY or ACL");
         }
         if (current.getKeywordsCount() != folder.getKeywordsCount()) {
             context.writer()

@@ -1,15 +1,18 @@
 package io.kopra.mailserver.james;
 
 import com.github.fge.lambdas.Throwing;
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableBiMap;
 import io.kopra.mailserver.account.MessageContents;
 import io.kopra.mailserver.account.UidIntervals;
+import io.kopra.mailstore.Acls;
 import io.kopra.mailstore.FlagNames;
 import io.kopra.mailstore.UidBlocks;
 import io.kopra.mailstore.proto.AppendMessage;
 import io.kopra.mailstore.proto.Folder;
 import io.kopra.mailstore.proto.FolderPath;
 import io.kopra.mailstore.proto.FolderReference;
+import io.kopra.mailstore.proto.MimeProperty;
 import io.kopra.mailstore.proto.StoreFlags;
 import io.kopra.mailstore.proto.StoredMessage;
 import io.kopra.mailstore.proto.UidInterval;
@@ -57,6 +60,10 @@ public final class Conversions {
             FlagNames.SEEN,
             Flags.Flag.SEEN);
 
+    private static final CharMatcher ATOM_CHARS = CharMatcher.inRange('!', '~').and(CharMatcher.noneOf("(){%*\"\\]"));
+
+    private static final int MAX_PROPERTY_BYTES = 64 << 10;
+
     private Conversions() {}
 
     /** Returns the empty string for the null user of a path outside any account. */
@@ -78,14 +85,20 @@ public final class Conversions {
                 .build();
     }
 
+    /** Returns whether {@code name} is an atom, as RFC 3501 requires of a keyword. A response cannot quote a flag. */
+    public static boolean isKeyword(String name) {
+        return !name.isEmpty() && ATOM_CHARS.matchesAllOf(name);
+    }
+
+    /** Omits a name that is no keyword, which release 0.6.0 may have stored. */
     public static Flags decodeFlags(List<String> names) {
         Flags flags = new Flags();
         for (String name : names) {
             Flags.Flag systemFlag = SYSTEM_FLAGS.get(name);
-            if (systemFlag == null) {
-                flags.add(name);
-            } else {
+            if (systemFlag != null) {
                 flags.add(systemFlag);
+            } else if (isKeyword(name)) {
+                flags.add(name);
             }
         }
         return flags;
@@ -118,6 +131,7 @@ public final class Conversions {
     static FolderReference createReference(Mailbox mailbox) {
         return FolderReference.newBuilder()
                 .setId(getId(mailbox).folderId())
+                .setPath(encodePath(mailbox.generateAssociatedPath()))
                 .setUidValidity(mailbox.getUidValidity().asLong())
                 .build();
     }
@@ -139,18 +153,22 @@ public final class Conversions {
         return mailbox;
     }
 
-    public static MailboxACL decodeAcl(Folder folder) {
+    static MailboxACL decodeAcl(Folder folder) {
         Map<MailboxACL.EntryKey, MailboxACL.Rfc4314Rights> entries = new HashMap<>();
-        folder.getAclMap()
+        Acls.canonicalizeAcl(folder.getAclMap())
                 .forEach(Throwing.biConsumer((identifier, rights) -> entries.put(
                         MailboxACL.EntryKey.deserialize(identifier), MailboxACL.Rfc4314Rights.deserialize(rights))));
         return new MailboxACL(entries);
     }
 
+    static MailboxACL.EntryKey canonicalizeKey(MailboxACL.EntryKey key) {
+        return MailboxACL.EntryKey.deserialize(Acls.canonicalizeIdentifier(key.serialize()));
+    }
+
     static Map<String, String> encodeAcl(MailboxACL acl) {
         return acl.getEntries().entrySet().stream()
                 .collect(Collectors.toMap(
-                        entry -> entry.getKey().serialize(),
+                        entry -> Acls.canonicalizeIdentifier(entry.getKey().serialize()),
                         entry -> entry.getValue().serialize()));
     }
 
@@ -166,12 +184,18 @@ public final class Conversions {
                 .setInternalDateMillis(message.getInternalDate().toInstant().toEpochMilli())
                 .setEmailId(emailId)
                 .setThreadId(threadId.equals(emailId) ? "" : threadId);
+        // The properties share a row with the header. Without a bound, no retry could store the message.
+        int remainingBytes = MAX_PROPERTY_BYTES;
         for (Property property : message.getProperties().toProperties()) {
-            append.getHeadBuilder()
-                    .addPropertiesBuilder()
+            MimeProperty encoded = MimeProperty.newBuilder()
                     .setNamespace(property.getNamespace())
                     .setName(property.getLocalName())
-                    .setValue(Objects.requireNonNullElse(property.getValue(), ""));
+                    .setValue(Objects.requireNonNullElse(property.getValue(), ""))
+                    .build();
+            if (encoded.getSerializedSize() <= remainingBytes) {
+                remainingBytes -= encoded.getSerializedSize();
+                append.getHeadBuilder().addProperties(encoded);
+            }
         }
         if (message.getTextualLineCount() != null) {
             append.getHeadBuilder().setLineCount(message.getTextualLineCount());

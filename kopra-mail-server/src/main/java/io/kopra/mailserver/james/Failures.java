@@ -2,6 +2,7 @@ package io.kopra.mailserver.james;
 
 import io.kopra.api.KopraException;
 import io.kopra.mailstore.Refusal;
+import org.apache.james.mailbox.exception.InsufficientRightsException;
 import org.apache.james.mailbox.exception.MailboxException;
 import org.apache.james.mailbox.exception.MailboxExistsException;
 import org.apache.james.mailbox.exception.MailboxNotFoundException;
@@ -32,6 +33,9 @@ final class Failures {
         }
         if (Refusal.FOLDER_EXISTS.isCauseOf(exception)) {
             return new MailboxExistsException(message);
+        }
+        if (Refusal.RIGHT_MISSING.isCauseOf(exception)) {
+            return new InsufficientRightsException(message);
         }
         if (Refusal.OVER_QUOTA.isCauseOf(exception)) {
             return new OverQuotaException(message, null, null);

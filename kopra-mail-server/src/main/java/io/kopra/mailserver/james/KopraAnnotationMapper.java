@@ -3,11 +3,13 @@ package io.kopra.mailserver.james;
 import io.kopra.api.table.Selection;
 import io.kopra.mailserver.account.AccountGroup;
 import io.kopra.mailserver.account.SessionAccounts;
+import io.kopra.mailstore.FolderRights;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.proto.Annotation;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.james.mailbox.model.MailboxAnnotation;
 import org.apache.james.mailbox.model.MailboxAnnotationKey;
 import org.apache.james.mailbox.model.MailboxId;
@@ -42,8 +44,9 @@ record KopraAnnotationMapper(SessionAccounts accounts, String user) implements A
 
     @Override
     public void deleteAnnotation(MailboxId mailboxId, MailboxAnnotationKey key) {
-        getGroup(mailboxId)
-                .runTransaction(transaction -> Tables.ANNOTATIONS.deleteRow(
+        changeAnnotations(
+                mailboxId,
+                transaction -> Tables.ANNOTATIONS.deleteRow(
                         transaction, getFolderId(mailboxId), key.asString(), getPrivateUser(key.asString())));
     }
 
@@ -53,8 +56,9 @@ record KopraAnnotationMapper(SessionAccounts accounts, String user) implements A
         String value = annotation
                 .getValue()
                 .orElseThrow(() -> new IllegalArgumentException("annotation " + key + " has no value"));
-        getGroup(mailboxId)
-                .runTransaction(transaction -> Tables.ANNOTATIONS.putRow(
+        changeAnnotations(
+                mailboxId,
+                transaction -> Tables.ANNOTATIONS.putRow(
                         transaction,
                         Annotation.newBuilder()
                                 .setFolderId(getFolderId(mailboxId))
@@ -72,6 +76,20 @@ record KopraAnnotationMapper(SessionAccounts accounts, String user) implements A
     @Override
     public int countAnnotations(MailboxId mailboxId) {
         return getAllAnnotations(mailboxId).size();
+    }
+
+    /** Commits {@code change} if the user still has the right that James has checked. */
+    private void changeAnnotations(MailboxId mailboxId, Consumer<io.kopra.api.Transaction> change) {
+        AccountGroup group = getGroup(mailboxId);
+        group.runTransaction(transaction -> {
+            if (!group.getRights().equals(FolderRights.OWNER)) {
+                group.getRights()
+                        .requireRights(
+                                KopraMailboxMapper.requireFolder(transaction, (KopraMailboxId) mailboxId),
+                                FolderRights.READ);
+            }
+            change.accept(transaction);
+        });
     }
 
     private List<MailboxAnnotation> findAnnotations(MailboxId mailboxId, Set<MailboxAnnotationKey> keys, int maxDepth) {

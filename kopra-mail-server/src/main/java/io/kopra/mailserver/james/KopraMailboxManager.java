@@ -21,11 +21,11 @@ import org.apache.james.mailbox.MailboxSession;
 import org.apache.james.mailbox.MessageManager;
 import org.apache.james.mailbox.MessageUid;
 import org.apache.james.mailbox.SessionProvider;
-import org.apache.james.mailbox.acl.UnionMailboxACLResolver;
 import org.apache.james.mailbox.exception.MailboxException;
 import org.apache.james.mailbox.model.Content;
 import org.apache.james.mailbox.model.FetchGroup;
 import org.apache.james.mailbox.model.Mailbox;
+import org.apache.james.mailbox.model.MailboxACL;
 import org.apache.james.mailbox.model.MailboxConstants;
 import org.apache.james.mailbox.model.MailboxPath;
 import org.apache.james.mailbox.model.MessageId;
@@ -101,12 +101,7 @@ public final class KopraMailboxManager extends StoreMailboxManager {
         EventBus eventBus = JamesRuntime.createEventBus();
         SessionProvider sessions =
                 new SessionProviderImpl(authenticator, (_, _) -> Authorizator.AuthorizationState.FORBIDDEN);
-        return new KopraMailboxManager(
-                mappers,
-                sessions,
-                eventBus,
-                new StoreRightManager(mappers, new UnionMailboxACLResolver(), eventBus),
-                settings);
+        return new KopraMailboxManager(mappers, sessions, eventBus, new KopraRightManager(mappers, eventBus), settings);
     }
 
     @Override
@@ -188,6 +183,10 @@ public final class KopraMailboxManager extends StoreMailboxManager {
             @Override
             public Publisher<MessageResult> getMessagesReactive(
                     MessageRange range, FetchGroup fetchGroup, MailboxSession session) {
+                // James checks this right for STATUS, but not for the same items of LIST.
+                if (!getStoreRightManager().hasRight(mailbox, MailboxACL.Right.Read, session)) {
+                    return Flux.empty();
+                }
                 return Flux.from(super.getMessagesReactive(range, fetchGroup, session))
                         .map(MimeStructures::correctMessage);
             }

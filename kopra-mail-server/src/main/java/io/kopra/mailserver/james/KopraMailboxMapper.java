@@ -3,9 +3,13 @@ package io.kopra.mailserver.james;
 import com.github.fge.lambdas.Throwing;
 import io.kopra.api.ReadTransaction;
 import io.kopra.api.table.Selection;
+import io.kopra.mailserver.account.AccountGroup;
 import io.kopra.mailserver.account.Folders;
 import io.kopra.mailserver.account.SessionAccounts;
+import io.kopra.mailstore.Acls;
 import io.kopra.mailstore.FolderAttributes;
+import io.kopra.mailstore.FolderPaths;
+import io.kopra.mailstore.FolderRights;
 import io.kopra.mailstore.Refusal;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.proto.Folder;
@@ -14,7 +18,6 @@ import io.kopra.mailstore.proto.Grant;
 import io.kopra.mailstore.proto.RenameFolder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -102,8 +105,10 @@ record KopraMailboxMapper(SessionAccounts accounts, Supplier<Set<String>> owners
         return Failures.deferCall(() -> Tables.GRANTS.readRows(
                         accounts.getAccount(user.asString()).group(), Selection.ALL))
                 .flatMapIterable(grants -> grants)
-                .concatMap(grant -> findMailboxById(new KopraMailboxId(grant.getOwner(), grant.getFolderId()))
-                        .onErrorComplete(MailboxNotFoundException.class))
+                .map(Grant::getOwner)
+                .distinct()
+                // A folder that has inherited its ACL has no row of its own.
+                .concatMap(this::listMailboxes)
                 .filter(mailbox -> mailbox.getACL()
                         .getEntries()
                         .getOrDefault(MailboxACL.EntryKey.createUserEntryKey(user), MailboxACL.NO_RIGHTS)
@@ -124,15 +129,18 @@ record KopraMailboxMapper(SessionAccounts accounts, Supplier<Set<String>> owners
 
     @Override
     public Mono<ACLDiff> updateACL(Mailbox mailbox, MailboxACL.ACLCommand command) {
-        return changeAcl(
-                Conversions.getId(mailbox),
-                Set.of(command.getEntryKey()),
-                Throwing.function(acl -> acl.apply(command)));
+        MailboxACL.EntryKey key = Conversions.canonicalizeKey(command.getEntryKey());
+        MailboxACL.ACLCommand canonicalCommand = MailboxACL.command()
+                .key(key)
+                .mode(command.getEditMode())
+                .rights(command.getRights())
+                .build();
+        return changeAcl(mailbox, Set.of(key), Throwing.function(acl -> acl.apply(canonicalCommand)));
     }
 
     @Override
     public Mono<ACLDiff> setACL(Mailbox mailbox, MailboxACL newAcl) {
-        return changeAcl(Conversions.getId(mailbox), newAcl.getEntries().keySet(), _ -> newAcl);
+        return changeAcl(mailbox, newAcl.getEntries().keySet(), _ -> newAcl);
     }
 
     @Override
@@ -150,10 +158,11 @@ record KopraMailboxMapper(SessionAccounts accounts, Supplier<Set<String>> owners
 
     /** Commits the grantees' rows first, so that a failure leaves no right that its grantee cannot list. */
     private Mono<ACLDiff> changeAcl(
-            KopraMailboxId id, Set<MailboxACL.EntryKey> grantees, Function<MailboxACL, MailboxACL> change) {
+            Mailbox mailbox, Set<MailboxACL.EntryKey> grantees, Function<MailboxACL, MailboxACL> change) {
+        KopraMailboxId id = Conversions.getId(mailbox);
         return Failures.deferCall(() -> {
             grantees.stream()
-                    .map(grantee -> grantee.getName().toLowerCase(Locale.ROOT))
+                    .map(grantee -> Acls.canonicalizeIdentifier(grantee.getName()))
                     .filter(owners.get()::contains)
                     .forEach(grantee -> accounts.getAccount(grantee)
                             .group()
@@ -164,8 +173,11 @@ record KopraMailboxMapper(SessionAccounts accounts, Supplier<Set<String>> owners
                                             .setFolderId(id.folderId())
                                             .build())));
             List<ACLDiff> attempts = new ArrayList<>();
-            accounts.getAccount(id.owner()).group().runTransaction(transaction -> {
+            AccountGroup group = accounts.getAccount(id.owner()).group();
+            group.runTransaction(transaction -> {
                 Folder folder = requireFolder(transaction, id);
+                FolderPaths.checkReference(Conversions.createReference(mailbox), folder);
+                group.getRights().requireRights(folder, FolderRights.ADMINISTER);
                 MailboxACL oldAcl = Conversions.decodeAcl(folder);
                 MailboxACL newAcl = change.apply(oldAcl);
                 FolderAttributes.replaceRow(
@@ -177,8 +189,7 @@ record KopraMailboxMapper(SessionAccounts accounts, Supplier<Set<String>> owners
                                 .build());
                 attempts.add(ACLDiff.computeDiff(oldAcl, newAcl));
             });
-            // Ends the session's speculation on folders without an ACL.
-            accounts.getAccount(id.owner()).folders().listFolders();
+
             return attempts.getLast();
         });
     }

@@ -80,9 +80,7 @@ record KopraMessageMapper(SessionAccounts accounts) implements MessageMapper {
 
     @Override
     public MessageMetaData add(Mailbox mailbox, MailboxMessage message) throws MailboxException {
-        FolderReference folder = Conversions.createReference(mailbox).toBuilder()
-                .setPath(Conversions.encodePath(mailbox.generateAssociatedPath()))
-                .build();
+        FolderReference folder = Conversions.createReference(mailbox);
         MessageMetaData metadata = Conversions.decodeMetadata(
                 Objects.requireNonNull(appendMessage(mailbox, folder, Conversions.encodeMessage(message), message)));
         message.setUid(metadata.getUid());

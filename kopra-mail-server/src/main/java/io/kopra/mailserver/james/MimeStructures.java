@@ -1,12 +1,16 @@
 package io.kopra.mailserver.james;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterators;
+import com.google.common.escape.Escaper;
+import com.google.common.net.PercentEscaper;
 import com.google.common.reflect.Reflection;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.apache.james.mailbox.exception.MailboxException;
 import org.apache.james.mailbox.model.MessageResult;
@@ -21,6 +25,8 @@ final class MimeStructures {
 
     private static final MimeDescriptor EMPTY_PART = parseEmptyPart("text/plain");
     private static final MimeDescriptor OPAQUE_PART = parseEmptyPart("application/octet-stream");
+
+    private static final Escaper PARAMETER_ESCAPER = new PercentEscaper("-_.", /* plusForSpace= */ false);
 
     private MimeStructures() {}
 
@@ -38,10 +44,18 @@ final class MimeStructures {
         }
     }
 
-    private static MimeDescriptor correctPart(MimeDescriptor part, int depth) {
-        if (depth > MAX_DEPTH) {
-            return overrideMethods(MimeDescriptor.class, OPAQUE_PART, Map.of("getBodyOctets", part::getBodyOctets));
+    private static MimeDescriptor correctPart(MimeDescriptor original, int depth) {
+        // James compares types by Unicode's case rules, and a client by those of ASCII.
+        if (depth > MAX_DEPTH
+                || !CharMatcher.ascii().matchesAllOf(original.getMimeType() + original.getMimeSubType())) {
+            return overrideMethods(MimeDescriptor.class, OPAQUE_PART, Map.of("getBodyOctets", original::getBodyOctets));
         }
+        MimeDescriptor part = overrideMethods(
+                MimeDescriptor.class,
+                original,
+                Map.of(
+                        "contentTypeParameters", () -> encodeParameters(original.contentTypeParameters()),
+                        "getDispositionParams", () -> encodeParameters(original.getDispositionParams())));
         MimeDescriptor embeddedMessage = part.embeddedMessage();
         if (embeddedMessage != null) {
             return overrideMethods(
@@ -61,6 +75,24 @@ final class MimeStructures {
                         () -> part.parts().hasNext()
                                 ? Iterators.transform(part.parts(), child -> correctPart(child, depth + 1))
                                 : Iterators.singletonIterator(EMPTY_PART)));
+    }
+
+    /** Omits a parameter without a value, and encodes by RFC 2231 each value that James has decoded to more than printable ASCII. */
+    private static Map<String, String> encodeParameters(Map<String, String> parameters) {
+        Map<String, String> encoded = new TreeMap<>();
+        parameters.forEach((name, value) -> {
+            if (value == null) {
+                return;
+            }
+            if (CharMatcher.inRange(' ', '~').matchesAllOf(value)) {
+                encoded.put(name, value);
+            } else {
+                // The escaper refuses an unpaired surrogate, which the conversion replaces.
+                String text = new String(value.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
+                encoded.put(name + "*", "utf-8''" + PARAMETER_ESCAPER.escape(text));
+            }
+        });
+        return encoded;
     }
 
     /** Returns a view of {@code delegate} whose methods named in {@code resultsByMethodName} return those results. */

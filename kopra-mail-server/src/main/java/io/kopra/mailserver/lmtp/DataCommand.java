@@ -12,17 +12,12 @@ import io.kopra.mailserver.net.Connection;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
 import java.util.stream.Gatherers;
-import org.apache.james.core.MailAddress;
-import org.apache.james.core.MaybeSender;
 import org.apache.james.core.Username;
 import org.apache.james.mailbox.exception.MailboxException;
 import org.apache.james.mailbox.exception.OverQuotaException;
-import org.apache.james.protocols.api.ProtocolSession;
 import org.apache.james.protocols.api.Request;
 import org.apache.james.protocols.api.Response;
 import org.apache.james.protocols.api.handler.CommandHandler;
@@ -31,8 +26,7 @@ import org.apache.james.protocols.smtp.SMTPResponse;
 import org.apache.james.protocols.smtp.SMTPSession;
 
 /** Receives a message into a {@link Spool}, and commits it for each recipient. James's handler keeps it in memory. */
-record DataCommand(Function<MailAddress, Optional<Username>> userFinder, Supplier<KopraMailboxManager> managers)
-        implements CommandHandler<SMTPSession> {
+record DataCommand(Addresses addresses, Supplier<KopraMailboxManager> managers) implements CommandHandler<SMTPSession> {
     private static final Logger LOGGER = Logger.getLogger(DataCommand.class.getName());
     private static final int MAX_CONCURRENT_DELIVERIES = 16;
     private static final int LINE_BUFFER_BYTES = 8 << 10;
@@ -44,21 +38,18 @@ record DataCommand(Function<MailAddress, Optional<Username>> userFinder, Supplie
 
     @Override
     public Response onCommand(SMTPSession session, Request request) {
-        List<MailAddress> recipients = session.getAttachment(SMTPSession.RCPT_LIST, ProtocolSession.State.Transaction)
-                .orElse(List.of());
-        if (recipients.isEmpty()) {
+        EnvelopeCommands.Envelope envelope =
+                EnvelopeCommands.findEnvelope(session).orElse(null);
+        if (envelope == null || envelope.recipients().isEmpty()) {
             return new SMTPResponse("503", "5.5.1 DATA requires an accepted recipient");
         }
-        String sender = session.getAttachment(SMTPSession.SENDER, ProtocolSession.State.Transaction)
-                .orElse(MaybeSender.nullSender())
-                .asString();
-        Hasher hasher = Hashing.sha256().newHasher().putString(sender + "\n", UTF_8);
+        Hasher hasher = Hashing.sha256().newHasher().putString(envelope.sender() + "\n", UTF_8);
         LmtpTransport transport = LmtpProtocol.getTransport(session);
         transport.writeResponse(new SMTPResponse("354", "Send the message, ending with <CRLF>.<CRLF>"), session);
         try (Spool spool = new Spool()) {
             receiveMessage(transport.getConnection(), spool, hasher);
             ByteString digest = ByteString.copyFrom(hasher.hash().asBytes());
-            return LMTPMultiResponse.of(recipients.stream()
+            return LMTPMultiResponse.of(envelope.recipients().stream()
                     .gather(Gatherers.mapConcurrent(
                             MAX_CONCURRENT_DELIVERIES, recipient -> deliverMessage(recipient, spool, digest)))
                     .toList());
@@ -68,6 +59,10 @@ record DataCommand(Function<MailAddress, Optional<Username>> userFinder, Supplie
         } finally {
             session.resetState();
         }
+    }
+
+    static Response createSizeRefusal() {
+        return new SMTPResponse("552", "5.3.4 The message is larger than " + StreamedValue.MAX_SIZE_BYTES + " bytes");
     }
 
     /** Only CRLF.CRLF ends a message. Once {@code spool} exceeds the size limit, the rest is discarded. */
@@ -92,14 +87,15 @@ record DataCommand(Function<MailAddress, Optional<Username>> userFinder, Supplie
     }
 
     /** An unknown outcome is a temporary failure: the sender retries, and {@code digest} prevents a second copy. */
-    private Response deliverMessage(MailAddress recipient, Spool spool, ByteString digest) {
+    private Response deliverMessage(Username user, Spool spool, ByteString digest) {
         if (spool.size() > StreamedValue.MAX_SIZE_BYTES) {
-            return new SMTPResponse(
-                    "552", "5.3.4 The message is larger than " + StreamedValue.MAX_SIZE_BYTES + " bytes");
+            return createSizeRefusal();
         }
+        String recipient = user.asString();
         try {
-            Username user =
-                    userFinder.apply(recipient).orElseThrow(() -> new MailboxException("The user has been removed"));
+            if (!addresses.listAddresses().addresses().contains(recipient)) {
+                throw new MailboxException("The user has been removed");
+            }
             managers.get().deliverMessage(user, spool, digest);
             return new SMTPResponse("250", "2.0.0 <" + recipient + "> Stored");
         } catch (OverQuotaException _) {

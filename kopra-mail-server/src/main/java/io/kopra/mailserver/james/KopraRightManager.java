@@ -1,0 +1,36 @@
+package io.kopra.mailserver.james;
+
+import io.kopra.mailstore.Acls;
+import org.apache.james.core.Username;
+import org.apache.james.events.EventBus;
+import org.apache.james.mailbox.MailboxSession;
+import org.apache.james.mailbox.acl.UnionMailboxACLResolver;
+import org.apache.james.mailbox.exception.UnsupportedRightException;
+import org.apache.james.mailbox.model.MailboxACL;
+import org.apache.james.mailbox.model.MailboxPath;
+import org.apache.james.mailbox.store.StoreRightManager;
+import reactor.core.publisher.Mono;
+
+/** Makes James's checks of rights agree with those of the commit, in which no ACL restricts the owner. */
+final class KopraRightManager extends StoreRightManager {
+    KopraRightManager(KopraMapperFactory mappers, EventBus eventBus) {
+        super(mappers, new Resolver(), eventBus);
+    }
+
+    /** James calls this only to copy a parent's ACL to a new folder, which the folder's own commit has done. */
+    @Override
+    public Mono<Void> setRightsReactiveWithoutAccessControl(MailboxPath path, MailboxACL acl, MailboxSession session) {
+        return Mono.empty();
+    }
+
+    private static final class Resolver extends UnionMailboxACLResolver {
+        @Override
+        public MailboxACL.Rfc4314Rights resolveRights(Username user, MailboxACL acl, Username owner)
+                throws UnsupportedRightException {
+            return user.equals(owner)
+                    ? MailboxACL.FULL_RIGHTS
+                    : MailboxACL.Rfc4314Rights.deserialize(
+                            Acls.computeRights(Conversions.encodeAcl(acl), user.asString()));
+        }
+    }
+}

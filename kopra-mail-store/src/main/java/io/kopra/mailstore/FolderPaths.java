@@ -1,0 +1,42 @@
+package io.kopra.mailstore;
+
+import io.kopra.api.ReadTransaction;
+import io.kopra.mailstore.proto.Folder;
+import io.kopra.mailstore.proto.FolderPath;
+import io.kopra.mailstore.proto.FolderReference;
+import java.util.Objects;
+
+/** The rules of folders' names. */
+public final class FolderPaths {
+    public static final String INBOX = "INBOX";
+    public static final char DELIMITER = '.';
+
+    private FolderPaths() {}
+
+    /** Returns whether {@code path} is another spelling of {@link #INBOX}, which every command takes for that folder. */
+    public static boolean isInboxAlias(FolderPath path) {
+        return path.getName().equalsIgnoreCase(INBOX) && !path.getName().equals(INBOX);
+    }
+
+    /** Throws {@link Refusal#FOLDER_CHANGED} unless {@code folder} has the UIDVALIDITY and path that {@code reference} sets. */
+    public static void checkReference(FolderReference reference, Folder folder) {
+        if ((reference.getUidValidity() != 0 && reference.getUidValidity() != folder.getUidValidity())
+                || (reference.hasPath() && !reference.getPath().equals(folder.getPath()))) {
+            throw Refusal.FOLDER_CHANGED.createException(
+                    "Folder " + folder.getId() + " has another UIDVALIDITY or name");
+        }
+    }
+
+    /** Returns the default instance, whose ACL is empty, if no ancestor of {@code path} exists. */
+    static Folder readNearestParent(ReadTransaction transaction, FolderPath path) {
+        String name = path.getName();
+        for (int end = name.lastIndexOf(DELIMITER); end > 0; end = name.lastIndexOf(DELIMITER, end - 1)) {
+            FolderPath parent = path.toBuilder().setName(name.substring(0, end)).build();
+            long folderId = Tables.getFolderName(transaction, parent).getFolderId();
+            if (folderId != 0) {
+                return Objects.requireNonNull(Tables.FOLDERS.getRow(transaction, folderId), "A named folder is absent");
+            }
+        }
+        return Folder.getDefaultInstance();
+    }
+}

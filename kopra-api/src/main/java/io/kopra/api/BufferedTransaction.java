@@ -113,7 +113,7 @@ public final class BufferedTransaction implements Transaction {
         if (!mutation.hasPut()) {
             scanCache.enableCache();
         }
-        checkTotals();
+        runValidation(this::checkTotals);
     }
 
     @Override
@@ -124,7 +124,7 @@ public final class BufferedTransaction implements Transaction {
         messageFieldCount += EncodedFields.countFields(
                 message.getConditionalWrite().toByteString(), ConditionalWrite.getDescriptor());
         receiverCount += message.getReceiverGroupIdsCount();
-        checkTotals();
+        runValidation(this::checkTotals);
     }
 
     @Override
@@ -152,7 +152,7 @@ public final class BufferedTransaction implements Transaction {
     public boolean applyTimerChange(TimerChange change) {
         runValidation(() -> RequestValidator.validateTimerChange(change));
         boolean isChanged = timers.applyChange(change);
-        checkTotals();
+        runValidation(this::checkTotals);
         return isChanged;
     }
 
@@ -175,7 +175,6 @@ public final class BufferedTransaction implements Transaction {
         if (firstExceededLimit != null) {
             throw firstExceededLimit;
         }
-        checkTotals();
         return Writes.newBuilder()
                 .addAllMutations(buffer.getMutations())
                 .addAllMessages(messages)

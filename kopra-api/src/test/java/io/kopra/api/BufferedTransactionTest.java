@@ -11,6 +11,7 @@ import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.TemplatePart;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -83,6 +84,27 @@ class BufferedTransactionTest {
         }
         assertThatThrownBy(() -> transaction.putValue(KEY, LARGEST_VALUE)).hasMessageContaining("Transaction size");
         assertThatThrownBy(transaction::getWrites).hasMessageContaining("limit of 16777216");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"put", "message", "timer"})
+    void staysFailedIfItShrinksAfterACaughtTotalLimit(String operation) {
+        for (int index = 0; index < 16; index++) {
+            transaction.putValue(Key.fromElements(index), LARGEST_VALUE.substring(100));
+        }
+        ByteString value = LARGEST_VALUE.substring(0, 10_000);
+        assertThatThrownBy(() -> {
+                    switch (operation) {
+                        case "put" -> transaction.putValue(KEY, value);
+                        case "message" -> transaction.enqueueCall("receiver", "procedure", value);
+                        default -> transaction.scheduleCall(KEY, Instant.ofEpochSecond(1), "procedure", value);
+                    }
+                })
+                .hasMessageContaining("Transaction size");
+
+        transaction.deleteRow(Key.fromElements(0));
+
+        assertThatThrownBy(transaction::getWrites).hasMessageContaining("Transaction size");
     }
 
     @Test

@@ -28,6 +28,8 @@ import java.util.function.Consumer;
 
 /** Submits changes to a cluster's members, and follows their progress. */
 public final class MembershipAdmin {
+    public static final String SAFE_REPEAT_ADVICE = "repeating the command is safe";
+
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration RETRY_DELAY = Duration.ofMillis(300);
 
@@ -220,6 +222,12 @@ public final class MembershipAdmin {
 
     /** Commits {@code change} through a running member, retrying until the timeout, and returns the resulting map. */
     public ShardMap submitChange(View firstView, MembershipChange.Builder change) throws InterruptedException {
+        return submitChange(firstView, change, SAFE_REPEAT_ADVICE);
+    }
+
+    /** {@code repeatAdvice} says how to go on if the outcome is unknown, for a command whose repeat could make another change. */
+    public ShardMap submitChange(View firstView, MembershipChange.Builder change, String repeatAdvice)
+            throws InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         for (View view = firstView; ; view = fetchView()) {
             try {
@@ -231,8 +239,8 @@ public final class MembershipAdmin {
                 if (System.nanoTime() > deadlineNanos) {
                     throw new KopraException(
                             ErrorCode.OUTCOME_UNKNOWN,
-                            "The change is not known to be committed; repeating the command is safe. "
-                                    + e.getError().getMessage());
+                            "The change is not known to be committed; %s. %s"
+                                    .formatted(repeatAdvice, e.getError().getMessage()));
                 }
             }
             Thread.sleep(RETRY_DELAY);

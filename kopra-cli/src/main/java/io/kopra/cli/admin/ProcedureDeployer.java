@@ -76,27 +76,38 @@ public final class ProcedureDeployer {
     }
 
     /** Commits {@code next} once its active version is loaded, and returns that version's procedure names. */
-    public List<String> activateState(ProcedureState next, boolean allowsRemoval) throws InterruptedException {
+    public List<String> activateState(ProcedureState next, boolean allowsRemoval, String repeatAdvice)
+            throws InterruptedException {
         // Any other command that has uploaded a jar by now conflicts with this change.
         Runnable deleteOtherJars = new JarStore(client, timeout).prepareDeletion(listJarHashes(next));
         List<String> names = loadOnNodes(ProcedureVersions.getActiveVersion(next));
         if (!allowsRemoval) {
-            requireNoRemoval(names);
+            requireNoRemoval(view, next, names);
         }
         ShardMap shardMap =
-                membership.submitChange(view, MembershipChange.newBuilder().setSetProcedures(next));
+                membership.submitChange(view, MembershipChange.newBuilder().setSetProcedures(next), repeatAdvice);
         if (!next.equals(getState()) && !shardMap.getBackup().getIsRestoring()) {
             deleteOtherJars.run();
         }
         return names;
     }
 
-    private void requireNoRemoval(List<String> names) {
+    /** Throws unless {@code names}, those of {@code next}, are known to include all active procedures. */
+    static void requireNoRemoval(View view, ProcedureState next, List<String> names) {
+        int activeNumber = view.shardMap().getProcedures().getActiveNumber();
         Set<String> removedNames = new TreeSet<>();
         view.statuses().values().stream()
-                .filter(status -> status.getState() == NodeState.RUNNING
-                        && status.getProcedureVersion() == getState().getActiveNumber())
+                .filter(status ->
+                        status.getState() == NodeState.RUNNING && status.getProcedureVersion() == activeNumber)
                 .forEach(status -> removedNames.addAll(status.getProcedureNamesList()));
+        // A node reports no name until it has loaded the version. Version 0 is always loaded.
+        if (removedNames.isEmpty() && activeNumber != 0 && next.getActiveNumber() != activeNumber) {
+            throw new CommandException(
+                    "PROCEDURE_REMOVED",
+                    ("No node has loaded the active version %d, so the new version may lack some of its procedures. Wait until"
+                                    + " `kopra procedure list` shows them, or pass --allow-removal")
+                            .formatted(activeNumber));
+        }
         names.forEach(removedNames::remove);
         if (!removedNames.isEmpty()) {
             throw new CommandException(

@@ -59,6 +59,11 @@ public final class ProcedureCommand {
 
         abstract ProcedureState createNextState(ProcedureDeployer deployer) throws IOException;
 
+        /** Returns how to go on after an attempt to activate {@code next} whose outcome is unknown. */
+        String createRepeatAdvice(ProcedureState next) {
+            return MembershipAdmin.SAFE_REPEAT_ADVICE;
+        }
+
         @Override
         public final CommandResult runCommand(Terminal terminal) throws Exception {
             try (AdminClient admin = connection.openAdminClient();
@@ -66,7 +71,9 @@ public final class ProcedureCommand {
                 ProcedureDeployer deployer = new ProcedureDeployer(admin, client, connection.getTimeout());
                 int previousNumber = deployer.getState().getActiveNumber();
                 ProcedureState next = createNextState(deployer);
-                List<String> names = deployer.activateState(next, allowsRemoval);
+                terminal.printProgress("Activating version %d. If this command is interrupted, %s"
+                        .formatted(next.getActiveNumber(), createRepeatAdvice(next)));
+                List<String> names = deployer.activateState(next, allowsRemoval, createRepeatAdvice(next));
                 return CommandResult.createSuccess(
                         new Activation(next.getActiveNumber(), previousNumber, names),
                         "Version %d %s active%nProcedures: %s"
@@ -126,6 +133,12 @@ public final class ProcedureCommand {
                         "NOT_FOUND", "The cluster has no version %d; see `kopra procedure list`".formatted(number));
             }
             return ProcedureVersions.activateVersion(state, number);
+        }
+
+        /** Without {@code --to}, a repeat would start from the version that the first command has activated. */
+        @Override
+        String createRepeatAdvice(ProcedureState next) {
+            return "repeat it only with --to " + next.getActiveNumber();
         }
     }
 

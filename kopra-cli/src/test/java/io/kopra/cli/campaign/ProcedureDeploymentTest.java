@@ -79,7 +79,12 @@ class ProcedureDeploymentTest {
             assertThat(status.get("last_backup_age_seconds").getAsLong()).isBetween(0L, 600L);
             assertThat(status.get("procedure_version").getAsInt()).isEqualTo(2);
 
-            cli.runJson("procedure", "rollback").requireSuccess();
+            Cli.Output rollback = cli.runText("procedure", "rollback");
+            assertThat(rollback.exitStatus()).isZero();
+            assertThat(rollback.errorText())
+                    .contains("repeat it only with --to 1")
+                    .doesNotContain("safe");
+            cli.runJson("procedure", "rollback", "--to", 1).requireSuccess();
             waitUntilActive(cli, 1, 0);
             assertThat(callProcedure(client)).isEqualTo(1);
             cli.runJson("procedure", "rollback").requireError(1, "PROCEDURE_REMOVED", NAME);

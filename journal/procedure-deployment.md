@@ -64,5 +64,5 @@ A rollback took 1.9 s. A revoked client's watch failed 2.6 s after the start of 
 - **Deploying a damaged jar again failed with the advice to deploy it again.** The command had joined the node's earlier, failed load. It now starts one more.
 - **An exception in a thread that a jar had started halted every node.** It is now logged.
 - **Two versions with 150 MiB of static data each exhausted every node's heap at once.** The checking process had half of the heap. It now has an eighth, and is a second process, which the activation times above lack.
-- **Open: a `ThreadLocal` or a running thread keeps a replaced version's class loader.** With 40 MiB of static data, the seventh deployment exhausted a majority's heaps of 345 MiB. A fix must renew the workers and the loop's thread at each unload.
+- **A `ThreadLocal` or a running thread kept a replaced version's class loader.** With 40 MiB of static data, the seventh deployment exhausted a majority's heaps of 345 MiB. See [the fix](bugs/replaced_procedures_stay_in_heap.md).
 - A failed static initializer was reported as `ExceptionInInitializerError` alone. The message now has the root cause.

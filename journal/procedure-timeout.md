@@ -30,6 +30,6 @@ message became a dead letter. Without the loader's retry, 24 cold nodes on two v
 
 ## What remains
 
-- The CPU time of class loading and of interpreted code is charged.
+- The CPU time of interpreted code is charged. That of class loading [no longer is](bugs/first_call_times_out_loading_classes.md).
 - A call that waits for a static initializer in another thread shows as runnable, so it is never charged. If that initializer
   never returns, later calls get `OVERLOADED`, as do all calls of a procedure that has 128 hung ones.

@@ -12,7 +12,7 @@ public interface Procedure {
     /**
      * Runs one call and returns its result. The writes commit atomically; an exception discards them and refuses the
      * call. A call may run more than once and commits at most once, so it must have no effect outside {@code
-     * transaction}.
+     * transaction}. Only the calling thread may use {@code transaction}, and only until this method returns.
      */
     ByteString execute(Transaction transaction, ByteString argument);
 }

@@ -10,4 +10,14 @@ public interface ThreadClock {
      * for a processor, for the store or for class loading is the node's.
      */
     boolean isBlockedByJob();
+
+    /** Returns a count that grows whenever the thread defines or initializes a class of a procedure jar. */
+    default long getLoadedClassCount() {
+        return 0;
+    }
+
+    /** Returns whether the thread is loading or initializing a class of a procedure jar. */
+    default boolean isLoadingClass() {
+        return false;
+    }
 }

@@ -22,6 +22,7 @@ public final class EvaluationTimer {
     private final boolean runsProcedure;
     private boolean isTimeoutEnabled = true;
     private long lastCpuNanos;
+    private long lastClassCount;
     private long chargedNanos;
     private long stalledNanos;
 
@@ -29,7 +30,7 @@ public final class EvaluationTimer {
     public EvaluationTimer(ThreadClock workerClock, boolean runsProcedure) {
         this.runsProcedure = runsProcedure;
         this.workerClock = workerClock;
-        lastCpuNanos = workerClock.getCpuNanos();
+        skipTick();
     }
 
     /** A write whose timeout is disabled can still stall. */
@@ -40,13 +41,22 @@ public final class EvaluationTimer {
     /** Charges nothing for the time since the previous sample. */
     public void skipTick() {
         lastCpuNanos = workerClock.getCpuNanos();
+        lastClassCount = workerClock.getLoadedClassCount();
+    }
+
+    /** Returns whether the worker has loaded or initialized a class since the previous sample, or is doing so. */
+    public boolean hasLoadedClasses() {
+        return workerClock.isLoadingClass() || workerClock.getLoadedClassCount() != lastClassCount;
     }
 
     /** Accounts for one tick. A tick that is late, as after a pause of the process, still counts as {@code tickNanos}. */
     public Status sampleWorker(long tickNanos, long timeoutNanos) {
         long cpuNanos = workerClock.getCpuNanos();
         long addedNanos = workerClock.isBlockedByJob() ? tickNanos : cpuNanos - lastCpuNanos;
+        // The whole tick is exempt, since the JVM verifies and links a class after its loader has returned.
+        addedNanos = hasLoadedClasses() ? 0 : addedNanos;
         lastCpuNanos = cpuNanos;
+        lastClassCount = workerClock.getLoadedClassCount();
         chargedNanos += addedNanos;
         stalledNanos = addedNanos > 0 ? 0 : stalledNanos + tickNanos;
         if (runsProcedure && isTimeoutEnabled && chargedNanos > timeoutNanos) {

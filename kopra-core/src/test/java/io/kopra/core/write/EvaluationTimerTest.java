@@ -20,6 +20,18 @@ class EvaluationTimerTest {
         long cpuNanos = 1_000 * TIMEOUT_NANOS;
 
         boolean isBlockedByJob;
+        boolean isLoadingClass;
+        long loadedClassCount = 1_000;
+
+        @Override
+        public long getLoadedClassCount() {
+            return loadedClassCount;
+        }
+
+        @Override
+        public boolean isLoadingClass() {
+            return isLoadingClass;
+        }
 
         @Override
         public long getCpuNanos() {
@@ -54,6 +66,23 @@ class EvaluationTimerTest {
         assertThat(runTicks(1, 1)).containsOnly(RUNNING);
         assertThat(runTicks(STALL_TICK_COUNT, 0)).containsOnly(RUNNING);
         assertThat(runTicks(1, 0)).containsOnly(STALLED);
+    }
+
+    @Test
+    void chargesNoTickInWhichAClassWasLoaded() {
+        for (int tickIndex = 0; tickIndex < 10; tickIndex++) {
+            clock.loadedClassCount++;
+            assertThat(runTicks(1, TICK_NANOS)).containsOnly(RUNNING);
+        }
+        assertThat(runTicks(6, TICK_NANOS)).endsWith(RUNNING, TIMED_OUT);
+    }
+
+    @Test
+    void reportsALongStaticInitializerAsAStall() {
+        clock.isLoadingClass = true;
+
+        assertThat(runTicks(STALL_TICK_COUNT, TICK_NANOS)).containsOnly(RUNNING);
+        assertThat(runTicks(1, TICK_NANOS)).containsOnly(STALLED);
     }
 
     @Test

@@ -23,6 +23,10 @@ public final class JvmOptions {
     public static final List<String> LIBRARY = getOptions("library_options");
     public static final List<String> SHORT_RUN = getOptions("short_run_options");
 
+    /** By default, compiled {@code int} loops have no safepoint with this collector, so a long one stops every other thread. */
+    public static final List<String> SERIAL_COLLECTOR =
+            List.of("-XX:+UseSerialGC", "-XX:+UseCountedLoopSafepoints", "-XX:LoopStripMiningIter=1000");
+
     /** A training run has compressed oops, and the JVM turns them off a little below 32 GiB of heap. */
     private static final long MAX_CACHED_HEAP_BYTES = 31L << 30;
 

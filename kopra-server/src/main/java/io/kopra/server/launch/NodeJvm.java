@@ -116,7 +116,7 @@ public record NodeJvm(long memoryBytes, int processorCount, boolean sharesProces
     /** journal/speed.md compares the collectors. */
     private static List<String> chooseCollectorOptions(long heapBytes, boolean isHeapOverridden) {
         if (heapBytes < MIN_CONCURRENT_HEAP_BYTES) {
-            return List.of("-XX:+UseSerialGC");
+            return JvmOptions.SERIAL_COLLECTOR;
         }
         // What survives a collection is the work in flight, so a smaller young generation only copies it more often.
         List<String> options = new ArrayList<>(List.of("-XX:+UseG1GC", "-XX:+UseTransparentHugePages"));

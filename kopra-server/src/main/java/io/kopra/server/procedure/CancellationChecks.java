@@ -1,5 +1,7 @@
 package io.kopra.server.procedure;
 
+import io.kopra.server.reactor.ClassLoadingActivity;
+
 /** The methods that {@link InstrumentingClassLoader} makes the code of procedure jars call. */
 public final class CancellationChecks {
     private static final int MIN_CHECKED_ARRAY_LENGTH = 8 << 10;
@@ -48,6 +50,25 @@ public final class CancellationChecks {
         if (call != null) {
             call.checkLimits((long) byteCount);
         }
+    }
+
+    /** Starts each static initializer. */
+    public static void startInitializer() {
+        ClassLoadingActivity activity = ClassLoadingActivity.getCurrentActivity();
+        activity.countClass();
+        activity.startLoading();
+    }
+
+    /** Precedes each return and each throw from a static initializer. */
+    public static void finishInitializer() {
+        ClassLoadingActivity activity = ClassLoadingActivity.getCurrentActivity();
+        activity.countClass();
+        activity.finishLoading();
+    }
+
+    /** Precedes each call that acquires a lock of {@code java.util.concurrent.locks}, with 1, and each release, with -1. */
+    public static void addLockCount(int addedCount) {
+        CriticalSections.addLockCount(addedCount);
     }
 
     /** Replaces {@link System#exit}. */

@@ -1,11 +1,15 @@
 package io.kopra.server.procedure;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.kopra.api.Procedure;
+import io.kopra.server.reactor.ClassLoadingActivity;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.net.StandardProtocolFamily;
+import java.net.URLEncoder;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Path;
@@ -17,18 +21,16 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 
 /** The child process in which a node runs the calls that could kill it. */
 public final class ChildMain {
-    /** Ends the line of output that says that the process accepts calls. */
+    /** Says in a line of output that the process accepts calls. The URL-encoded names of the jars' procedures follow. */
     static final String READY_MARKER = "kopra-child-process-ready";
 
     static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
     private static final Duration TICK = Duration.ofMillis(200);
-
-    /** After this long, a static initializer counts toward the timeout, so that the calls behind it do not accumulate. */
-    private static final Duration MAX_INITIALIZER_TIME = Duration.ofMinutes(2);
 
     private static final double MAX_OLD_GENERATION_FRACTION = 0.95;
 
@@ -79,18 +81,25 @@ public final class ChildMain {
             try {
                 return task.call();
             } finally {
-                ChildProcess.deleteSocketFile(socketFile);
-                Runtime.getRuntime().halt(0);
+                exitProcess();
             }
         });
+    }
+
+    private void exitProcess() {
+        ChildProcess.deleteSocketFile(socketFile);
+        Runtime.getRuntime().halt(0);
     }
 
     private boolean acceptCalls() throws IOException {
         try (ServerSocketChannel server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
             server.bind(UnixDomainSocketAddress.of(socketFile));
-            standardOutput.println(READY_MARKER);
+            standardOutput.println(procedures.entrySet().stream()
+                    .filter(entry -> Procedures.isFromJar(entry.getValue()))
+                    .map(entry -> " " + URLEncoder.encode(entry.getKey(), UTF_8))
+                    .collect(Collectors.joining("", READY_MARKER, "")));
             while (true) {
-                ChildSession session = new ChildSession(new CallConnection(server.accept()));
+                ChildSession session = new ChildSession(new CallConnection(server.accept()), this::exitProcess);
                 sessions.add(session);
                 threads.execute(() -> {
                     session.runCalls(procedures, () -> lastCallNanos = System.nanoTime());
@@ -123,8 +132,8 @@ public final class ChildMain {
             initializerTime = sessions.stream().anyMatch(ChildSession::isInitializingClass)
                     ? initializerTime.plus(TICK)
                     : Duration.ZERO;
-            boolean isInitializingClass =
-                    initializerTime.isPositive() && initializerTime.compareTo(MAX_INITIALIZER_TIME) < 0;
+            boolean isInitializingClass = initializerTime.isPositive()
+                    && initializerTime.compareTo(ClassLoadingActivity.MAX_LOADING_TIME) < 0;
             for (ChildSession session : sessions) {
                 hasOverdueCall |= session.abortIfOverdue(TICK, timeout, isInitializingClass);
             }

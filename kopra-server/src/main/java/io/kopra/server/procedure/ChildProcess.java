@@ -2,11 +2,17 @@ package io.kopra.server.procedure;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import com.google.common.collect.EvictingQueue;
+import io.kopra.core.proto.IsolatedCall;
+import io.kopra.core.proto.IsolatedEvent;
+import io.kopra.server.launch.JvmOptions;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.SocketException;
+import java.net.URLDecoder;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
@@ -18,11 +24,13 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.logging.Logger;
+import java.util.stream.Collectors;
 
 /** A JVM that runs {@link ChildMain}. It exits when the node does and, unless it is resident, after a minute without a call. */
 final class ChildProcess {
@@ -47,6 +55,7 @@ final class ChildProcess {
     private final FutureTask<Long> readyNanos = new FutureTask<>(this::readUntilReady);
     private final AtomicBoolean hasRunCall = new AtomicBoolean();
     private volatile boolean isStopped;
+    private volatile Set<String> jarProcedureNames = Set.of();
 
     /** Starts the process. {@link #awaitStart} waits until it accepts calls. */
     ChildProcess(Settings settings, boolean isResident) throws IOException {
@@ -81,7 +90,13 @@ final class ChildProcess {
         EvictingQueue<String> lastLines = EvictingQueue.create(MAX_REPORTED_LINES);
         try (BufferedReader output = process.inputReader(UTF_8)) {
             for (String line; (line = output.readLine()) != null; ) {
-                if (line.endsWith(ChildMain.READY_MARKER)) {
+                int markerIndex = line.indexOf(ChildMain.READY_MARKER);
+                if (markerIndex >= 0) {
+                    jarProcedureNames = Splitter.on(' ')
+                            .splitToStream(line.substring(markerIndex))
+                            .skip(1)
+                            .map(name -> URLDecoder.decode(name, UTF_8))
+                            .collect(Collectors.toUnmodifiableSet());
                     return System.nanoTime();
                 }
                 lastLines.add(line);
@@ -110,6 +125,42 @@ final class ChildProcess {
         }
     }
 
+    /** The process must have started. */
+    Set<String> getJarProcedureNames() {
+        return jarProcedureNames;
+    }
+
+    /** Stops the process if it has started, and its socket file is gone or its timer completes no tick within {@code timeout}. */
+    void stopIfUnresponsive(Duration timeout) throws InterruptedException {
+        if (readyNanos.state() != Future.State.SUCCESS || !isAlive()) {
+            return;
+        }
+        FutureTask<IsolatedEvent> probe = new FutureTask<>(() -> {
+            try (CallConnection connection = openConnection()) {
+                connection.sendMessage(IsolatedCall.getDefaultInstance());
+                return connection.receiveMessage(IsolatedEvent.parser());
+            }
+        });
+        Thread.ofPlatform().name("kopra-child-probe").daemon().start(probe);
+        try {
+            var _ = probe.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException _) {
+            // Opening the connection has checked the socket file. The process has exited, or the node lacks a
+            // descriptor.
+        } catch (TimeoutException _) {
+            // The node itself may have been paused, so the probe gets the time of awaitExit too.
+            if (!awaitExit() && !probe.isDone()) {
+                stopUnusableProcess("It has not answered for %d s".formatted(timeout.toSeconds()));
+            }
+        }
+    }
+
+    private void stopUnusableProcess(String reason) throws InterruptedException {
+        LOGGER.warning("Replacing a child process for procedures: pid=%d, reason=%s".formatted(process.pid(), reason));
+        stopProcess();
+        boolean _ = awaitExit();
+    }
+
     /** Returns whether only the call that follows can end the started process. That is true at most once. */
     boolean claimFirstCall() {
         return !hasRunCall.getAndSet(true)
@@ -134,13 +185,26 @@ final class ChildProcess {
         return process.isAlive();
     }
 
-    CallConnection acquireConnection() throws IOException {
+    /** Stops the process if its socket file has been deleted. */
+    CallConnection acquireConnection() throws IOException, InterruptedException {
         synchronized (this) {
             if (!idleConnections.isEmpty()) {
                 return idleConnections.pop();
             }
         }
-        return new CallConnection(SocketChannel.open(UnixDomainSocketAddress.of(socketFile)));
+        return openConnection();
+    }
+
+    private CallConnection openConnection() throws IOException, InterruptedException {
+        try {
+            return new CallConnection(SocketChannel.open(UnixDomainSocketAddress.of(socketFile)));
+        } catch (SocketException e) {
+            // A process that is exiting has deleted the file itself.
+            if (Files.notExists(socketFile) && !awaitExit()) {
+                stopUnusableProcess("Its socket file %s has been deleted".formatted(socketFile));
+            }
+            throw e;
+        }
     }
 
     /** {@code isReusable} says that the connection's call has ended with a result. */
@@ -187,10 +251,10 @@ final class ChildProcess {
                 "-XX:+ExitOnOutOfMemoryError",
                 // The old generation bounds the live memory, so it gets most of the heap.
                 "-XX:NewRatio=9",
-                // A failover starts this process when the machine has the least CPU time to spare.
-                "-XX:+UseSerialGC",
                 "-XX:-ShrinkHeapInSteps",
                 "-XX:-UsePerfData"));
+        // A failover starts this process when the machine has the least CPU time to spare.
+        command.addAll(JvmOptions.SERIAL_COLLECTOR);
         command.addAll(
                 selectInheritedOptions(ManagementFactory.getRuntimeMXBean().getInputArguments()));
         command.addAll(List.of(

@@ -40,24 +40,32 @@ final class ChildSession implements RowReader, TimerReader {
     private static final int MAX_FAILURE_CHARS = 64 << 10;
 
     private final CallConnection connection;
+    private final Runnable exitProcess;
     private volatile @Nullable EvaluationTimer timer;
     private volatile @Nullable SystemThreadClock threadClock;
 
-    /** How long static initializers have run during this call. Guarded by this. */
-    private Duration initializerTime = Duration.ZERO;
+    /** The node has asked whether the process still times its calls. Guarded by this. */
+    private boolean isProbed;
 
-    ChildSession(CallConnection connection) {
+    /** Set once the node has ended the current call at a read. */
+    private @Nullable KopraException readFailure;
+
+    ChildSession(CallConnection connection, Runnable exitProcess) {
         this.connection = connection;
+        this.exitProcess = exitProcess;
     }
 
     boolean isRunningCall() {
         return timer != null;
     }
 
+    /** Returns whether the call has loaded or initialized a class in this tick. */
     boolean isInitializingClass() {
-        return isRunningCall()
-                && RunningCall.isInitializingClass(
-                        Objects.requireNonNull(threadClock).thread());
+        EvaluationTimer runningTimer = timer;
+        return runningTimer != null
+                && (runningTimer.hasLoadedClasses()
+                        || RunningCall.isInitializingClass(
+                                Objects.requireNonNull(threadClock).thread()));
     }
 
     /** Returns when the node closes the connection. */
@@ -66,6 +74,12 @@ final class ChildSession implements RowReader, TimerReader {
         try (connection) {
             while (true) {
                 IsolatedCall call = connection.receiveMessage(IsolatedCall.parser());
+                if (!call.hasCall()) {
+                    synchronized (this) {
+                        isProbed = true;
+                    }
+                    continue;
+                }
                 onCall.run();
                 Procedure procedure = procedures.get(call.getCall().getName());
                 connection.sendMessage(
@@ -111,7 +125,6 @@ final class ChildSession implements RowReader, TimerReader {
         // An abort that followed the result would reach the connection's next call.
         synchronized (this) {
             timer = null;
-            initializerTime = Duration.ZERO;
         }
         boolean _ = Thread.interrupted();
         return event.build();
@@ -121,22 +134,21 @@ final class ChildSession implements RowReader, TimerReader {
      * Tells the node whether the call is still within {@code timeout}, and returns true if the process must exit to end
      * it. Called once per tick.
      *
-     * @param isInitializingClass some call is in a static initializer, which would start again in every new process
+     * @param isInitializingClass some call is loading or initializing classes, which would start again in every new process
      */
     synchronized boolean abortIfOverdue(Duration tick, Duration timeout, boolean isInitializingClass) {
+        if (isProbed) {
+            isProbed = false;
+            sendEvent(IsolatedEvent.getDefaultInstance());
+        }
         EvaluationTimer runningTimer = timer;
         if (runningTimer == null) {
             return false;
         }
         if (isInitializingClass) {
+            // Without events the node sees a stall. It then answers OVERLOADED, and serves this call's reads until it
+            // ends.
             runningTimer.skipTick();
-            initializerTime = initializerTime.plus(tick);
-            // The node repeats an aborted call, and meanwhile serves the group's other writes.
-            sendEvent(
-                    initializerTime.compareTo(timeout) > 0
-                            ? createAbort(
-                                    ErrorCode.OVERLOADED, "A static initializer delayed the call in a child process")
-                            : IsolatedEvent.getDefaultInstance());
             return false;
         }
         IsolatedEvent event = switch (runningTimer.sampleWorker(tick.toNanos(), timeout.toNanos())) {
@@ -201,11 +213,30 @@ final class ChildSession implements RowReader, TimerReader {
         StackReserve.checkFreeStack();
         // An interrupt that the procedure has left pending would close the connection.
         boolean _ = Thread.interrupted();
+        if (readFailure != null) {
+            throw stopCall(readFailure);
+        }
         try {
             connection.sendMessage(IsolatedEvent.newBuilder().setRead(read).build());
-            return connection.receiveMessage(Response.parser()).getResultsList();
+            Response response = connection.receiveMessage(Response.parser());
+            if (response.hasError()) {
+                readFailure = new KopraException(response.getError());
+                throw stopCall(readFailure);
+            }
+            return response.getResultsList();
         } catch (IOException e) {
+            // The node has stopped the call. An exception could leave the procedure's objects half updated for later
+            // calls.
+            exitProcess.run();
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** The node closes the connection after a failed read, so the session runs no further call. */
+    private KopraException stopCall(KopraException failure) {
+        if (CriticalSections.isInCriticalSection()) {
+            exitProcess.run();
+        }
+        return failure;
     }
 }

@@ -1,10 +1,13 @@
 package io.kopra.server.procedure;
 
+import static java.lang.constant.ConstantDescs.CD_Throwable;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import com.google.common.io.Resources;
+import io.kopra.server.reactor.ClassLoadingActivity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.classfile.Attributes;
@@ -15,16 +18,20 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.Superclass;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
+import java.lang.classfile.attribute.StackMapFrameInfo;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.NewMultiArrayInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDesc;
 import java.lang.constant.DirectMethodHandleDesc;
@@ -35,6 +42,7 @@ import java.net.JarURLConnection;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.security.CodeSource;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Enumeration;
@@ -51,14 +59,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class InstrumentingClassLoader extends URLClassLoader {
     private static final ClassDesc CHECKPOINTS = ClassDesc.of(CancellationChecks.class.getName());
+    private static final ClassDesc THREAD_LOCAL = ClassDesc.of(ThreadLocal.class.getName());
+    private static final ClassDesc THREAD_LOCAL_REPLACEMENT = ClassDesc.of(ProcedureThreadLocal.class.getName());
     private static final Set<String> EXIT_METHODS =
             Set.of("Ljava/lang/System;exit", "Ljava/lang/Runtime;exit", "Ljava/lang/Runtime;halt");
     private static final String EXIT_REPLACEMENT = "refuseExit";
     private static final String SERVICES_DIRECTORY = "META-INF/services/";
 
     /** The resource names of the types that the node and a procedure exchange, which both must get from one loader. */
-    private static final List<String> SHARED_PREFIXES =
-            List.of("io/kopra/api/", "com/google/protobuf/", getResourceName(CancellationChecks.class.getName()));
+    private static final List<String> SHARED_PREFIXES = List.of(
+            "io/kopra/api/",
+            "com/google/protobuf/",
+            getResourceName(CancellationChecks.class.getName()),
+            getResourceName(ProcedureThreadLocal.class.getName()));
 
     /** Shared unless a jar bundles them: Kopra's classes, and libraries with native code, which a JVM binds to one loader. */
     private static final List<String> DELEGATED_PREFIXES =
@@ -82,13 +95,27 @@ final class InstrumentingClassLoader extends URLClassLoader {
             if (loadedClass != null) {
                 return loadedClass;
             }
-            String resourceName = getResourceName(name);
-            if (overridesParent(resourceName)) {
-                return findClass(name);
+            ClassLoadingActivity activity = ClassLoadingActivity.getCurrentActivity();
+            activity.startLoading();
+            try {
+                Class<?> newClass = loadNewClass(name, resolve);
+                if (equals(newClass.getClassLoader())) {
+                    activity.countClass();
+                }
+                return newClass;
+            } finally {
+                activity.finishLoading();
             }
-            URL libraryUrl = findNodeLibraryClass(resourceName);
-            return libraryUrl == null ? super.loadClass(name, resolve) : defineInstrumentedClass(name, libraryUrl);
         }
+    }
+
+    private Class<?> loadNewClass(String name, boolean resolve) throws ClassNotFoundException {
+        String resourceName = getResourceName(name);
+        if (overridesParent(resourceName)) {
+            return findClass(name);
+        }
+        URL libraryUrl = findNodeLibraryClass(resourceName);
+        return libraryUrl == null ? super.loadClass(name, resolve) : defineInstrumentedClass(name, libraryUrl);
     }
 
     /**
@@ -171,8 +198,9 @@ final class InstrumentingClassLoader extends URLClassLoader {
                 return defineClass(name, bytes, 0, bytes.length);
             }
             String packageName = name.substring(0, Math.max(0, name.lastIndexOf('.')));
-            Manifest manifest = jar.getManifest();
-            if (manifest != null && getDefinedPackage(packageName) == null) {
+            // Each call of getManifest copies an entry for every class of a signed jar.
+            Manifest manifest = getDefinedPackage(packageName) == null ? jar.getManifest() : null;
+            if (manifest != null) {
                 definePackage(packageName, manifest, jar.getJarFileURL());
             }
             return defineClass(
@@ -195,17 +223,31 @@ final class InstrumentingClassLoader extends URLClassLoader {
     }
 
     private static byte[] transformClass(byte[] bytes, boolean insertsChecks) {
-        return CLASS_FILES.transformClass(
-                CLASS_FILES.parse(bytes), ClassTransform.transformingMethods((method, element) -> {
-                    if (element instanceof CodeModel code) {
-                        method.withCode(builder -> instrumentCode(code, builder, insertsChecks));
-                    } else {
-                        method.with(element);
-                    }
-                }));
+        ClassTransform superclassTransform = (builder, element) -> {
+            if (element instanceof Superclass superclass
+                    && superclass.superclassEntry().matches(THREAD_LOCAL)) {
+                builder.withSuperclass(THREAD_LOCAL_REPLACEMENT);
+            } else {
+                builder.with(element);
+            }
+        };
+        ClassTransform codeTransform = ClassTransform.transformingMethods((method, element) -> {
+            if (element instanceof CodeModel code) {
+                method.withCode(builder -> instrumentCode(code, builder, insertsChecks));
+            } else {
+                method.with(element);
+            }
+        });
+        return CLASS_FILES.transformClass(CLASS_FILES.parse(bytes), superclassTransform.andThen(codeTransform));
     }
 
     private static void instrumentCode(CodeModel code, CodeBuilder builder, boolean insertsChecks) {
+        boolean marksInitializer =
+                insertsChecks && code.parent().orElseThrow().methodName().equalsString(CLASS_INIT_NAME);
+        if (marksInitializer) {
+            builder.invokestatic(CHECKPOINTS, "startInitializer", MTD_void);
+        }
+        Label startLabel = builder.newBoundLabel();
         if (insertsChecks && code.elementStream().anyMatch(InvokeInstruction.class::isInstance)) {
             builder.invokestatic(CHECKPOINTS, "checkMethodEntry", MTD_void);
         }
@@ -215,6 +257,20 @@ final class InstrumentingClassLoader extends URLClassLoader {
                 insertCheck(builder, element, earlierLabels, ((CodeAttribute) code).maxLocals());
             }
             switch (element) {
+                case ReturnInstruction _
+                when marksInitializer ->
+                    builder.invokestatic(CHECKPOINTS, "finishInitializer", MTD_void)
+                            .with(element);
+                case NewObjectInstruction object
+                when object.className().matches(THREAD_LOCAL) -> builder.new_(THREAD_LOCAL_REPLACEMENT);
+                case InvokeInstruction call
+                when call.opcode() != Opcode.INVOKEVIRTUAL && call.owner().matches(THREAD_LOCAL) ->
+                    builder.invoke(
+                            call.opcode(),
+                            THREAD_LOCAL_REPLACEMENT,
+                            call.name().stringValue(),
+                            call.typeSymbol(),
+                            /* isInterface= */ false);
                 case InvokeInstruction call
                 when isExit(call.owner().asSymbol(), call.name().stringValue()) -> {
                     MethodTypeDesc type = call.opcode() == Opcode.INVOKESTATIC
@@ -236,8 +292,24 @@ final class InstrumentingClassLoader extends URLClassLoader {
                 default -> builder.with(element);
             }
         }
-        code.findAttribute(Attributes.stackMapTable())
-                .ifPresent(frames -> builder.with(StackMapTableAttribute.of(frames.entries())));
+        List<StackMapFrameInfo> frames = new ArrayList<>();
+        code.findAttribute(Attributes.stackMapTable()).ifPresent(table -> frames.addAll(table.entries()));
+        if (marksInitializer) {
+            frames.add(appendInitializerHandler(builder, startLabel));
+        }
+        if (!frames.isEmpty()) {
+            builder.with(StackMapTableAttribute.of(frames));
+        }
+    }
+
+    /** Appends the equivalent of a {@code finally} block for the code from {@code startLabel} on, and returns its frame. */
+    private static StackMapFrameInfo appendInitializerHandler(CodeBuilder builder, Label startLabel) {
+        Label handlerLabel = builder.newBoundLabel();
+        builder.invokestatic(CHECKPOINTS, "finishInitializer", MTD_void)
+                .athrow()
+                .exceptionCatchAll(startLabel, handlerLabel, handlerLabel);
+        return StackMapFrameInfo.of(
+                handlerLabel, List.of(), List.of(StackMapFrameInfo.ObjectVerificationTypeInfo.of(CD_Throwable)));
     }
 
     private static boolean isExit(ClassDesc owner, String methodName) {
@@ -262,7 +334,23 @@ final class InstrumentingClassLoader extends URLClassLoader {
             case NewPrimitiveArrayInstruction array -> insertArrayCheck(builder, array.typeKind());
             case NewReferenceArrayInstruction _ -> insertArrayCheck(builder, TypeKind.REFERENCE);
             case NewMultiArrayInstruction array -> insertMultiArrayCheck(builder, array, firstFreeSlot);
+            case InvokeInstruction call
+            when call.owner().asInternalName().startsWith("java/util/concurrent/locks/") ->
+                insertLockCount(builder, call.name().stringValue());
             default -> {}
+        }
+    }
+
+    /** An acquisition that fails is counted too, which only makes {@link CriticalSections} more cautious. */
+    private static void insertLockCount(CodeBuilder builder, String methodName) {
+        int addedCount = switch (methodName) {
+            case "lock", "lockInterruptibly", "tryLock" -> 1;
+            case "unlock" -> -1;
+            default -> 0;
+        };
+        if (addedCount != 0) {
+            builder.loadConstant(addedCount)
+                    .invokestatic(CHECKPOINTS, "addLockCount", MethodTypeDesc.of(CD_void, CD_int));
         }
     }
 

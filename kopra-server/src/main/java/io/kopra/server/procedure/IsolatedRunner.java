@@ -12,6 +12,7 @@ import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.ProcedureCall;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Timer;
@@ -26,6 +27,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -48,6 +50,9 @@ final class IsolatedRunner {
 
     private static final int MAX_FATAL_CALL_HASHES = 10_000;
     private static final int SUPERVISION_INTERVAL_SECONDS = 30;
+
+    /** Exceeds the pause of a full collection of a child's heap on a busy machine. */
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(15);
 
     /** The throwable of a procedure in a child process. */
     private static final class ChildException extends RuntimeException {
@@ -140,13 +145,21 @@ final class IsolatedRunner {
         return settings;
     }
 
-    /** Throws {@link IOException} with the cause unless a child process loads the procedures within {@code timeout}. */
-    void awaitSharedProcess(Duration timeout) throws IOException, InterruptedException {
-        getSharedProcess().awaitStart(timeout);
+    /**
+     * Returns the names of the jars' procedures. Throws {@link IOException} with the cause unless a child process loads them
+     * within {@code timeout}.
+     */
+    Set<String> awaitSharedProcess(Duration timeout) throws IOException, InterruptedException {
+        ChildProcess process = getSharedProcess();
+        process.awaitStart(timeout);
+        return process.getJarProcedureNames();
     }
 
     void checkSharedProcess(Installation installation) {
         try {
+            for (ChildProcess process : listProcesses()) {
+                process.stopIfUnresponsive(PROBE_TIMEOUT);
+            }
             getSharedProcess().awaitStart();
             problem = installation.findProblem().orElse(null);
         } catch (IOException | InterruptedException e) {
@@ -160,7 +173,13 @@ final class IsolatedRunner {
 
     synchronized void stopProcesses() {
         supervisor.shutdown();
-        Stream.of(sharedProcess, exclusiveProcess).filter(Objects::nonNull).forEach(ChildProcess::stopProcess);
+        listProcesses().forEach(ChildProcess::stopProcess);
+    }
+
+    private synchronized List<ChildProcess> listProcesses() {
+        return Stream.of(sharedProcess, exclusiveProcess)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private synchronized ChildProcess getSharedProcess() throws IOException {
@@ -226,13 +245,7 @@ final class IsolatedRunner {
                 IsolatedEvent event = connection.receiveMessage(IsolatedEvent.parser());
                 switch (event.getKindCase()) {
                     case KIND_NOT_SET -> {}
-                    case READ -> {
-                        Response.Builder response = Response.newBuilder();
-                        event.getRead()
-                                .getQueriesList()
-                                .forEach(query -> response.addResults(executeQuery(query, transaction)));
-                        connection.sendMessage(response.build());
-                    }
+                    case READ -> serveRead(event.getRead(), transaction, connection);
                     case FAILURE -> throw decodeFailure(event.getFailure());
                     case ABORT ->
                         throw new ProcedureAbortedException(
@@ -255,6 +268,25 @@ final class IsolatedRunner {
                 process.releaseConnection(connection, hasResult);
             }
         }
+    }
+
+    private static void serveRead(ReadRequest read, Transaction transaction, CallConnection connection)
+            throws IOException {
+        Response.Builder response = Response.newBuilder();
+        try {
+            read.getQueriesList().forEach(query -> response.addResults(executeQuery(query, transaction)));
+        } catch (RuntimeException failure) {
+            // The child would exit if the connection closed without a response.
+            try {
+                connection.sendMessage(Response.newBuilder()
+                        .setError(KopraException.createError(ErrorCode.UNAVAILABLE, "A read has ended the call"))
+                        .build());
+            } catch (IOException _) {
+                // The outcome of the call is the read's failure, whatever has happened to the child.
+            }
+            throw failure;
+        }
+        connection.sendMessage(response.build());
     }
 
     private static QueryResult executeQuery(Query query, Transaction transaction) {

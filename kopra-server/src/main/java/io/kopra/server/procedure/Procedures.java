@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Procedure;
 import io.kopra.api.Transaction;
+import io.kopra.server.reactor.ClassLoadingActivity;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
@@ -15,16 +16,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.jar.JarFile;
+import java.util.logging.Logger;
+import java.util.stream.Collectors;
 
 /** The procedures on the class path and in the jars of one version, each with its limits and metrics. */
 public final class Procedures implements Closeable {
+    private static final Logger LOGGER = Logger.getLogger(Procedures.class.getPackageName());
     private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(30);
 
     private final Map<String, SupervisedProcedure> proceduresByName;
@@ -32,6 +40,10 @@ public final class Procedures implements Closeable {
     private final MeterRegistry registry;
     private final MemoryLimits limits;
     private final IsolatedRunner isolatedRunner;
+    private final ProcedureLoader loader;
+
+    /** All versions of a node share it. */
+    private final DiscardedLoaders discardedLoaders;
 
     /** {@code stateDirectory} keeps the quarantines across restarts, and the copies of {@code jars}. */
     public Procedures(List<Path> jars, Duration timeout, Path stateDirectory, MeterRegistry registry)
@@ -51,24 +63,61 @@ public final class Procedures implements Closeable {
                         JarCopies.copyJars(jars, stateDirectory.resolve("jars")), timeout, limits.getChildHeapMib())),
                 stateDirectory,
                 registry,
-                limits);
+                limits,
+                new DiscardedLoaders());
         registerGauges();
     }
 
-    private Procedures(IsolatedRunner isolatedRunner, Path stateDirectory, MeterRegistry registry, MemoryLimits limits)
+    private Procedures(
+            IsolatedRunner isolatedRunner,
+            Path stateDirectory,
+            MeterRegistry registry,
+            MemoryLimits limits,
+            DiscardedLoaders discardedLoaders)
             throws IOException {
+        this.discardedLoaders = discardedLoaders;
         this.isolatedRunner = isolatedRunner;
         this.stateDirectory = stateDirectory;
         this.registry = registry;
         this.limits = limits;
         List<Path> jars = isolatedRunner.getSettings().jars();
+        loader = new ProcedureLoader(jars, discardedLoaders);
         proceduresByName = Map.copyOf(Maps.transformEntries(
-                loadProcedures(jars),
-                (name, procedure) -> new SupervisedProcedure(
-                        procedure, limits, isolatedRunner, new ProcedureMetrics(name, registry), stateDirectory)));
+                discardedLoaders.admitLoader() ? loadSources(loader) : deferSources(loader, isolatedRunner),
+                (name, source) -> new SupervisedProcedure(
+                        name, source, limits, isolatedRunner, new ProcedureMetrics(name, registry), stateDirectory)));
         if (!jars.isEmpty()) {
             isolatedRunner.startSupervision();
         }
+    }
+
+    private static Map<String, SupervisedProcedure.Source> loadSources(ProcedureLoader loader) throws IOException {
+        return Maps.transformValues(
+                loader.loadProcedures(),
+                procedure -> isFromJar(procedure)
+                        ? new SupervisedProcedure.Jars(loader)
+                        : new SupervisedProcedure.BuiltIn(procedure));
+    }
+
+    /** Loads no class of the jars into the node, whose heap already has too many discarded ones. */
+    private static Map<String, SupervisedProcedure.Source> deferSources(ProcedureLoader loader, IsolatedRunner runner)
+            throws IOException {
+        Set<String> names;
+        try {
+            names = runner.awaitSharedProcess(LOAD_TIMEOUT);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("Interrupted while a child process loaded the procedures", e);
+        }
+        Map<String, SupervisedProcedure.Source> sources =
+                new HashMap<>(Maps.transformValues(loadProcedures(List.of()), SupervisedProcedure.BuiltIn::new));
+        names.forEach(name -> sources.put(name, new SupervisedProcedure.Jars(loader)));
+        loader.deferLoad(names);
+        return sources;
+    }
+
+    static boolean isFromJar(Procedure procedure) {
+        return procedure.getClass().getClassLoader() instanceof InstrumentingClassLoader;
     }
 
     /**
@@ -84,8 +133,9 @@ public final class Procedures implements Closeable {
         IsolatedRunner runner =
                 new IsolatedRunner(new ChildProcess.Settings(jars, settings.procedureTimeout(), settings.heapMib()));
         try {
-            Procedures version = new Procedures(runner, versionDirectory, registry, limits);
+            Procedures version = new Procedures(runner, versionDirectory, registry, limits, discardedLoaders);
             if (version.proceduresByName.values().stream().allMatch(SupervisedProcedure::isBuiltIn)) {
+                version.close();
                 throw new IOException("No jar lists a procedure in META-INF/services/" + Procedure.class.getName());
             }
             return version;
@@ -98,7 +148,7 @@ public final class Procedures implements Closeable {
     private static void verifyJars(ChildProcess.Settings settings) throws IOException, InterruptedException {
         IsolatedRunner runner = new IsolatedRunner(settings);
         try {
-            runner.awaitSharedProcess(LOAD_TIMEOUT);
+            var _ = runner.awaitSharedProcess(LOAD_TIMEOUT);
         } catch (IOException e) {
             throw new IOException("With a heap of %d MiB: %s".formatted(settings.heapMib(), e.getMessage()), e);
         } finally {
@@ -106,10 +156,15 @@ public final class Procedures implements Closeable {
         }
     }
 
-    /** A thread inherits its context class loader, so a thread of the node that a call has started lazily has it too. */
+    /**
+     * A thread inherits its context class loader, so a thread of the node that a call has started lazily has it too. The node
+     * uses the common pool only through futures, which catch their exceptions.
+     */
     public static boolean isProcedureThread(Thread thread) {
-        return thread.getContextClassLoader() instanceof InstrumentingClassLoader
-                && !thread.getName().startsWith("kopra-");
+        return (thread instanceof ForkJoinWorkerThread worker
+                        && worker.getPool().equals(ForkJoinPool.commonPool()))
+                || (thread.getContextClassLoader() instanceof InstrumentingClassLoader
+                        && !thread.getName().startsWith("kopra-"));
     }
 
     public Map<String, Procedure> getProceduresByName() {
@@ -146,11 +201,12 @@ public final class Procedures implements Closeable {
 
     /** Returns why calls may fail in child processes. Any thread may call this. */
     public Optional<String> findProblem() {
-        return isolatedRunner.findProblem();
+        return isolatedRunner.findProblem().or(loader::findProblem);
     }
 
     @Override
     public void close() throws IOException {
+        loader.unloadProcedures();
         for (SupervisedProcedure procedure : proceduresByName.values()) {
             procedure.close();
         }
@@ -159,6 +215,10 @@ public final class Procedures implements Closeable {
 
     /** Returns the procedures by name. Their class loader stays open for the life of the process. */
     static Map<String, Procedure> loadProcedures(List<Path> jars) throws IOException {
+        return loadProcedures(createClassLoader(jars));
+    }
+
+    static ClassLoader createClassLoader(List<Path> jars) throws IOException {
         List<URL> urls = new ArrayList<>();
         for (Path jar : jars) {
             // A class loader skips a file that it cannot read.
@@ -168,12 +228,22 @@ public final class Procedures implements Closeable {
                 throw new IOException("Cannot read the procedure jar " + jar + ": " + e, e);
             }
         }
-        ClassLoader loader = new InstrumentingClassLoader(urls, Procedures.class.getClassLoader());
+        return new InstrumentingClassLoader(urls, Procedures.class.getClassLoader());
+    }
+
+    /** A procedure of a jar replaces a built-in one with its name, which a later release may have added. */
+    static Map<String, Procedure> loadProcedures(ClassLoader loader) throws IOException {
+        Set<String> builtInClassNames = ServiceLoader.load(Procedure.class, Procedures.class.getClassLoader()).stream()
+                .map(provider -> provider.type().getName())
+                .collect(Collectors.toSet());
         Map<String, Procedure> procedures = new TreeMap<>();
+        Map<String, Procedure> builtInProcedures = new TreeMap<>();
         ClassLoader previousLoader = replaceContextLoader(loader);
         try {
             for (Procedure procedure : ServiceLoader.load(Procedure.class, loader)) {
-                Procedure previous = procedures.put(procedure.getName(), procedure);
+                boolean isBuiltIn =
+                        builtInClassNames.contains(procedure.getClass().getName());
+                Procedure previous = (isBuiltIn ? builtInProcedures : procedures).put(procedure.getName(), procedure);
                 if (previous != null) {
                     throw new IOException("Two procedures are named '%s': %s and %s"
                             .formatted(
@@ -188,14 +258,23 @@ public final class Procedures implements Closeable {
         } finally {
             replaceContextLoader(previousLoader);
         }
+        builtInProcedures.forEach((name, builtIn) -> {
+            Procedure replacement = procedures.putIfAbsent(name, builtIn);
+            if (replacement != null) {
+                LOGGER.warning("A procedure of a jar replaces a built-in one: procedure=%s, class=%s"
+                        .formatted(name, replacement.getClass().getName()));
+            }
+        });
         return procedures;
     }
 
     /** Runs {@code procedure} with its own context class loader, through which libraries find their services and resources. */
     static ByteString executeProcedure(Procedure procedure, Transaction transaction, ByteString argument) {
         ClassLoader previousLoader = replaceContextLoader(procedure.getClass().getClassLoader());
+        CriticalSections.resetLockCount();
+        ClassLoadingActivity.getCurrentActivity().resetDepth();
         try {
-            return procedure.execute(transaction, argument);
+            return OwnedTransaction.executeCall(procedure, transaction, argument);
         } finally {
             replaceContextLoader(previousLoader);
         }

@@ -1,7 +1,6 @@
 package io.kopra.server.procedure;
 
 import com.google.protobuf.ByteString;
-import com.sun.management.ThreadMXBean;
 import io.kopra.api.Key;
 import io.kopra.api.Transaction;
 import io.kopra.api.proto.ErrorCode;
@@ -14,27 +13,35 @@ import io.kopra.core.execution.LargeJobException;
 import io.kopra.core.transaction.CallControl;
 import io.kopra.core.transaction.IsolationRequiredException;
 import io.kopra.core.transaction.ProcedureAbortedException;
-import java.lang.management.ManagementFactory;
+import io.kopra.core.write.EvaluationTimer;
+import io.kopra.server.reactor.ClassLoadingActivity;
+import io.kopra.server.reactor.SystemThreadClock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One call in progress on its worker thread, and the transaction that its procedure sees. A call that must stop gets an
- * {@link Error} from its next use of the transaction and its next checkpoint. A cancelled call is also interrupted.
+ * One call in progress on its worker thread. A call that must stop is interrupted, and gets an {@link Error} from its next use
+ * of the transaction and its next checkpoint. Either discards the {@link ProcedureInstances} in which it runs.
  */
 final class RunningCall implements Transaction {
     private static final ThreadLocal<@Nullable RunningCall> CURRENT_CALL = new ThreadLocal<>();
-    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private static final StackWalker STACK_WALKER = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
     private static final long INTERRUPT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
     /** A call that outlasts this many interrupts is in code with no checkpoint, and may hold its thread for good. */
     private static final int MAX_IGNORED_INTERRUPTS = 8;
+
+    /** A cancelled call of a jar may use this much more time of its own, because stopping it discards its class loader. */
+    private static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** Bounds that grace period for a call that loads classes, waits for the node or runs in a child process. */
+    private static final long MAX_GRACE_NANOS = ClassLoadingActivity.MAX_LOADING_TIME.toNanos();
 
     /** A call that allocates less does not count toward {@link MemoryLimits}. */
     private static final long UNCOUNTED_BYTES = 512 << 10;
@@ -58,6 +65,15 @@ final class RunningCall implements Transaction {
     private final Transaction transaction;
     private final CallControl control;
     private final MemoryLimits memoryLimits;
+    private final Runnable onUnstoppable;
+    private final ClassLoadingActivity classLoading = ClassLoadingActivity.getCurrentActivity();
+    private final AtomicBoolean hasInterrupter = new AtomicBoolean();
+
+    /** Null unless the call runs the code of a jar in this process. */
+    private volatile @Nullable ProcedureInstances instances;
+
+    /** The call is cancelled, and its grace period has ended. */
+    private volatile boolean isCancellationDue;
 
     private long iterationCount;
     private long nextCheckIteration;
@@ -73,27 +89,40 @@ final class RunningCall implements Transaction {
     // Guarded by this.
     private int runningReadCount;
     private boolean isFinished;
+    private @Nullable SystemThreadClock threadClock;
+    private @Nullable EvaluationTimer graceTimer;
+    private long elapsedGraceNanos;
 
-    /** The caller must call {@link #finishCall} on the same thread. */
-    RunningCall(Transaction transaction, CallControl control, MemoryLimits memoryLimits) {
+    /**
+     * The caller must call {@link #finishCall} on the same thread. {@code onUnstoppable} runs on another thread if the call
+     * ignores its cancellation.
+     */
+    RunningCall(Transaction transaction, CallControl control, MemoryLimits memoryLimits, Runnable onUnstoppable) {
         this.transaction = transaction;
         this.control = control;
         this.memoryLimits = memoryLimits;
+        this.onUnstoppable = onUnstoppable;
     }
 
     static @Nullable RunningCall findCurrentCall() {
         return CURRENT_CALL.get();
     }
 
-    /** {@code onUnstoppable} runs on another thread if the call ignores its cancellation. */
-    void startCall(Runnable onUnstoppable) {
+    /** {@code instances} are those in which the call will run, or null for a built-in procedure and for a child process. */
+    void startCall(@Nullable ProcedureInstances instances) {
         StackReserve.prepareThread();
         CURRENT_CALL.set(this);
-        control.setCancellationHandler(() -> Thread.ofPlatform()
-                .name("kopra-canceller")
-                .daemon()
-                .start(() -> interruptUntilFinished(onUnstoppable)));
-        checkNotStopped();
+        if (instances != null) {
+            synchronized (this) {
+                threadClock = SystemThreadClock.getCurrentClock();
+            }
+            this.instances = instances;
+            instances.addCall(this);
+        }
+        control.setCancellationHandler(this::startInterrupter);
+        if (control.isCancelled() || isDiscarded()) {
+            throw new CallStoppedError();
+        }
     }
 
     /** Throws if the outcome of the procedure must be discarded. */
@@ -103,14 +132,22 @@ final class RunningCall implements Transaction {
         }
         boolean _ = Thread.interrupted();
         CURRENT_CALL.set(null);
+        if (instances != null) {
+            instances.removeCall(this);
+            instances.publishDiscard();
+        }
         if (countedBytes > 0) {
-            boolean _ = memoryLimits.addAllocatedBytes(-countedBytes);
+            memoryLimits.releaseCall(countedBytes);
         }
         if (control.isCancelled()) {
             throw new ProcedureAbortedException(ErrorCode.PROCEDURE_TIMEOUT, "The call was cancelled");
         }
         if (restartCause != null) {
             throw restartCause;
+        }
+        if (isDiscarded()) {
+            // The call may have seen what a stopped call has left.
+            throw new IsolationRequiredException();
         }
     }
 
@@ -136,9 +173,9 @@ final class RunningCall implements Transaction {
         long allocatedBytes = countAllocations(0);
         if (restartCause != null && allocatedBytes >= nextStackCheckBytes) {
             boolean mustStop = isInRecursiveMethod() && !isInitializingClass(thread);
-            nextStackCheckBytes = THREADS.getCurrentThreadAllocatedBytes() + UNCOUNTED_BYTES;
+            nextStackCheckBytes = classLoading.getOtherAllocatedBytes() + UNCOUNTED_BYTES;
             if (mustStop) {
-                throw new CallStoppedError();
+                throw stopCall();
             }
         }
     }
@@ -155,12 +192,15 @@ final class RunningCall implements Transaction {
 
     /** Sets {@link #restartCause} if the call exceeds the memory limit, and returns the thread's allocations so far. */
     private long countAllocations(long requestedBytes) {
-        long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
+        long allocatedBytes = classLoading.getOtherAllocatedBytes();
         initialAllocatedBytes = initialAllocatedBytes == 0 ? allocatedBytes : initialAllocatedBytes;
         long addedBytes = allocatedBytes - initialAllocatedBytes + requestedBytes - countedBytes;
-        if (addedBytes > UNCOUNTED_BYTES && restartCause == null) {
-            countedBytes += addedBytes;
-            restartCause = memoryLimits.addAllocatedBytes(addedBytes) ? null : new IsolationRequiredException();
+        if (addedBytes > UNCOUNTED_BYTES && restartCause == null && !classLoading.isLoading()) {
+            if (memoryLimits.addAllocatedBytes(countedBytes, addedBytes)) {
+                countedBytes += addedBytes;
+            } else {
+                restartCause = new IsolationRequiredException();
+            }
         }
         return allocatedBytes;
     }
@@ -176,22 +216,44 @@ final class RunningCall implements Transaction {
     }
 
     private boolean isStopped() {
-        return restartCause != null || control.isCancelled();
+        return restartCause != null || isCancellationDue || isDiscarded();
+    }
+
+    private boolean isDiscarded() {
+        return instances != null && instances.isDiscarded();
     }
 
     private void checkNotStopped() {
         if (isStopped()) {
-            throw new CallStoppedError();
+            throw stopCall();
         }
     }
 
-    /** A class whose static initializer fails stays unusable until the node restarts. */
+    private CallStoppedError stopCall() {
+        discardInstances(isCancellationDue ? "A cancelled call was stopped" : "A call was stopped for its memory");
+        return new CallStoppedError();
+    }
+
+    private void discardInstances(String reason) {
+        if (instances != null) {
+            instances.markDiscarded(reason);
+        }
+    }
+
+    /** Also finds the initializers of the JDK and of the node, whose classes would stay unusable after an exception. */
     static boolean isInitializingClass(Thread thread) {
         return Arrays.stream(thread.getStackTrace())
                 .anyMatch(frame -> frame.getMethodName().equals("<clinit>"));
     }
 
-    private void interruptUntilFinished(Runnable onUnstoppable) {
+    /** Called when the call is cancelled, or its {@link #instances} are discarded. */
+    void startInterrupter() {
+        if (!hasInterrupter.getAndSet(true)) {
+            Thread.ofPlatform().name("kopra-canceller").daemon().start(this::interruptUntilFinished);
+        }
+    }
+
+    private void interruptUntilFinished() {
         int interruptCount = 0;
         while (true) {
             boolean isInitializingClass = isInitializingClass(thread);
@@ -199,19 +261,43 @@ final class RunningCall implements Transaction {
                 if (isFinished) {
                     return;
                 }
-                if (runningReadCount == 0) {
+                if (control.isCancelled() && !isCancellationDue) {
+                    isCancellationDue = isDiscarded() || hasGraceEnded();
+                }
+                if (runningReadCount == 0 && isCancellationDue) {
                     // A snapshot keeps deleted rows on disk.
                     control.releaseSnapshot();
-                    if (!isInitializingClass) {
-                        thread.interrupt();
-                        if (interruptCount++ == MAX_IGNORED_INTERRUPTS) {
-                            onUnstoppable.run();
-                        }
+                }
+                if (runningReadCount == 0 && (isCancellationDue || isDiscarded()) && !isInitializingClass) {
+                    discardInstances("A cancelled call was interrupted");
+                    thread.interrupt();
+                    if (isCancellationDue && interruptCount++ == MAX_IGNORED_INTERRUPTS) {
+                        onUnstoppable.run();
                     }
                 }
             }
+            if (instances != null) {
+                instances.publishDiscard();
+            }
             LockSupport.parkNanos(INTERRUPT_INTERVAL_NANOS);
         }
+    }
+
+    /** Accounts for one interval of the cancelled call's grace period. */
+    private synchronized boolean hasGraceEnded() {
+        elapsedGraceNanos += INTERRUPT_INTERVAL_NANOS;
+        if (elapsedGraceNanos > MAX_GRACE_NANOS) {
+            return true;
+        }
+        if (threadClock == null) {
+            // A child process applies the timeout itself, and exits if a call's reads are not served.
+            return !control.isIsolated();
+        }
+        if (graceTimer == null) {
+            graceTimer = new EvaluationTimer(threadClock, /* runsProcedure= */ true);
+            return false;
+        }
+        return graceTimer.sampleWorker(INTERRUPT_INTERVAL_NANOS, GRACE_NANOS) == EvaluationTimer.Status.TIMED_OUT;
     }
 
     /** An interrupt would close the file channel that the store is reading, also one that the procedure has caused. */
@@ -224,6 +310,10 @@ final class RunningCall implements Transaction {
             return read.get();
         } catch (LargeJobException e) {
             restartCause = e;
+            // This is routine under load, and any read may throw. Only shared state that is being changed is at risk.
+            if (instances != null && CriticalSections.isInCriticalSection()) {
+                discardInstances("A call had to wait for memory while it held a lock");
+            }
             throw e;
         } finally {
             addRunningReads(-1);

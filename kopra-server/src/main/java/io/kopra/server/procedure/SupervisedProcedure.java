@@ -19,7 +19,15 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
     /** Keeps one procedure from occupying every worker. A call that ignores interrupts can hold its worker for good. */
     static final int MAX_CONCURRENT_CALLS = 128;
 
-    private final Procedure delegate;
+    /** Where a call that runs in the node gets its procedure. */
+    sealed interface Source {}
+
+    record BuiltIn(Procedure procedure) implements Source {}
+
+    record Jars(ProcedureLoader loader) implements Source {}
+
+    private final String name;
+    private final Source source;
     private final MemoryLimits memoryLimits;
     private final IsolatedRunner isolatedRunner;
     private final ProcedureMetrics metrics;
@@ -29,18 +37,18 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
     private final @Nullable Quarantine quarantine;
 
     SupervisedProcedure(
-            Procedure delegate,
+            String name,
+            Source source,
             MemoryLimits memoryLimits,
             IsolatedRunner isolatedRunner,
             ProcedureMetrics metrics,
             Path stateDirectory) {
-        this.delegate = delegate;
+        this.name = name;
+        this.source = source;
         this.memoryLimits = memoryLimits;
         this.isolatedRunner = isolatedRunner;
         this.metrics = metrics;
-        quarantine = delegate.getClass().getClassLoader() instanceof InstrumentingClassLoader
-                ? new Quarantine(delegate.getName(), stateDirectory, InstantSource.system())
-                : null;
+        quarantine = source instanceof Jars ? new Quarantine(name, stateDirectory, InstantSource.system()) : null;
     }
 
     void registerGauges() {
@@ -62,7 +70,7 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
 
     @Override
     public String getName() {
-        return delegate.getName();
+        return name;
     }
 
     @Override
@@ -97,17 +105,25 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
                     ErrorCode.OVERLOADED,
                     "%d earlier calls of procedure '%s' have not returned".formatted(MAX_CONCURRENT_CALLS, getName()));
         }
-        RunningCall call = new RunningCall(transaction, control, memoryLimits);
+        RunningCall call =
+                new RunningCall(transaction, control, memoryLimits, () -> recordFault("A cancelled call did not end"));
         try {
-            call.startCall(() -> recordFault("A cancelled call did not end"));
-            if ((quarantine != null && (!quarantine.admitCall() || control.isSuspected()))
-                    || argument.size() > memoryLimits.getMaxArgumentBytes()) {
-                metrics.recordIsolatedCall();
-                control.markIsolated();
-                return isolatedRunner.runProcedure(
-                        getName(), call, argument, control::reserveWriteBytes, this::recordFault);
+            boolean mustIsolate = (quarantine != null && (!quarantine.admitCall() || control.isSuspected()))
+                    || argument.size() > memoryLimits.getMaxArgumentBytes();
+            if (!mustIsolate && source instanceof BuiltIn(Procedure procedure)) {
+                call.startCall(null);
+                return Procedures.executeProcedure(procedure, call, argument);
             }
-            return Procedures.executeProcedure(delegate, call, argument);
+            ProcedureInstances instances =
+                    !mustIsolate && source instanceof Jars(ProcedureLoader loader) ? loader.findInstances() : null;
+            if (instances != null) {
+                call.startCall(instances);
+                return Procedures.executeProcedure(instances.getProcedure(name), call, argument);
+            }
+            metrics.recordIsolatedCall();
+            control.markIsolated();
+            call.startCall(null);
+            return isolatedRunner.runProcedure(name, call, argument, control::reserveWriteBytes, this::recordFault);
         } finally {
             callPermits.release();
             call.finishCall();

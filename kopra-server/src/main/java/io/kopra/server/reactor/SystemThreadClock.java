@@ -14,7 +14,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Reads a platform thread's CPU time, state and stack from the JVM, and its kernel state from {@code statFile}. */
-public record SystemThreadClock(Thread thread, Path statFile) implements ThreadClock {
+public record SystemThreadClock(Thread thread, Path statFile, ClassLoadingActivity classLoading)
+        implements ThreadClock {
     private static final ThreadLocal<SystemThreadClock> CURRENT_CLOCK =
             ThreadLocal.withInitial(SystemThreadClock::createCurrentClock);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -34,7 +35,9 @@ public record SystemThreadClock(Thread thread, Path statFile) implements ThreadC
     private static SystemThreadClock createCurrentClock() {
         try {
             return new SystemThreadClock(
-                    Thread.currentThread(), Path.of("/proc/thread-self/stat").toRealPath());
+                    Thread.currentThread(),
+                    Path.of("/proc/thread-self/stat").toRealPath(),
+                    ClassLoadingActivity.getCurrentActivity());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -52,7 +55,19 @@ public record SystemThreadClock(Thread thread, Path statFile) implements ThreadC
         boolean isBlocked = info != null
                 && (info.getThreadState() != Thread.State.RUNNABLE || (info.isInNative() && isSleepingInKernel()));
         // The stack of a thread that runs Java code could be read only once that thread has a processor.
-        return isBlocked && Arrays.stream(thread.getStackTrace()).noneMatch(SystemThreadClock::isNodeFrame);
+        return isBlocked
+                && !ClassLoadingActivity.isAnyThreadLoading()
+                && Arrays.stream(thread.getStackTrace()).noneMatch(SystemThreadClock::isNodeFrame);
+    }
+
+    @Override
+    public long getLoadedClassCount() {
+        return classLoading.getClassCount();
+    }
+
+    @Override
+    public boolean isLoadingClass() {
+        return classLoading.isLoading();
     }
 
     private boolean isSleepingInKernel() {

@@ -3,19 +3,20 @@ package io.kopra.server.procedure;
 import static io.kopra.server.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.kopra.api.BufferedTransaction;
 import io.kopra.api.Key;
 import io.kopra.api.Procedure;
 import io.kopra.api.ReadVersion;
 import io.kopra.api.TimerChanges;
 import io.kopra.api.Transaction;
-import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Timer;
 import io.kopra.core.transaction.ProcedureAbortedException;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.ServerSocketChannel;
@@ -24,6 +25,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
@@ -57,6 +61,21 @@ public class ChildProcessTest {
                             transaction.cancelCall(Key.fromText("cancelled")),
                             transaction.resumeCall(Key.fromText("resumed")))
                     .toString());
+        }
+    }
+
+    /** Returns its process's socket file, or the JVM option that its argument names. */
+    public static final class ProcessInspector extends ProceduresTest.Echo {
+        @Override
+        public ByteString execute(Transaction transaction, ByteString argument) {
+            return ByteString.copyFromUtf8(
+                    argument.toStringUtf8().equals("socket")
+                            ? Splitter.on(' ')
+                                    .splitToList(System.getProperty("sun.java.command"))
+                                    .get(1)
+                            : ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                                    .getVMOption(argument.toStringUtf8())
+                                    .getValue());
         }
     }
 
@@ -152,14 +171,77 @@ public class ChildProcessTest {
         Path file = directory.resolve("initialized");
         String pid = runProcedure("");
 
-        assertThatThrownBy(() -> runProcedure(file.toString()))
-                .isInstanceOfSatisfying(
-                        ProcedureAbortedException.class,
-                        abort -> assertThat(abort.getError().getCode()).isEqualTo(ErrorCode.OVERLOADED));
+        CompletableFuture<String> call = CompletableFuture.supplyAsync(
+                () -> runProcedure(file.toString()), Thread.ofPlatform().daemon()::start);
+        // This is three times the child's timeout. ProcedureTimeoutTest covers the answer that the node gives
+        // meanwhile.
+        assertThatThrownBy(() -> call.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
         Files.createFile(file);
 
-        waitUntil("the initializer ends", () -> catchThrowable(() -> runProcedure(file.toString())) == null);
+        assertThat(call.get()).isEqualTo(pid);
         assertThat(runProcedure(file.toString())).isEqualTo(pid);
+    }
+
+    @Test
+    void hasSafepointsInCountedLoops() throws IOException {
+        createRunner(ProcessInspector.class.getName(), Duration.ofMinutes(1));
+
+        assertThat(runProcedure("UseCountedLoopSafepoints")).isEqualTo("true");
+    }
+
+    @Test
+    void replacesAProcessWhoseSocketFileIsDeleted() throws IOException {
+        createRunner(ProcessInspector.class.getName(), Duration.ofMinutes(1));
+        String firstSocketFile = runProcedure("socket");
+        Files.delete(Path.of(firstSocketFile));
+
+        runner.checkSharedProcess(new Installation(List.of()));
+
+        String secondSocketFile = runProcedure("socket");
+        assertThat(secondSocketFile).isNotEqualTo(firstSocketFile);
+
+        Files.delete(Path.of(secondSocketFile));
+        // A failure closes the only connection.
+        assertThatThrownBy(() -> runProcedure("AbsentOption")).asString().contains("AbsentOption");
+        assertThatThrownBy(() -> runProcedure("socket")).isInstanceOf(ProcedureAbortedException.class);
+        assertThat(runProcedure("socket")).isNotEqualTo(secondSocketFile);
+    }
+
+    @Test
+    void stopsOnlyAProcessThatDoesNotAnswer() throws Exception {
+        Path jar = ProceduresTest.writeJar(directory, ProcessInspector.class.getName());
+        ChildProcess process =
+                new ChildProcess(new ChildProcess.Settings(List.of(jar), Duration.ofMinutes(1), 64), true);
+        try {
+            process.awaitStart();
+            process.stopIfUnresponsive(Duration.ofMinutes(1));
+            assertThat(process.isAlive()).isTrue();
+
+            ProcessHandle child = ProcessHandle.current()
+                    .children()
+                    .filter(handle -> readCommandLine(handle).contains(jar.toString()))
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + child.pid())
+                            .start()
+                            .waitFor())
+                    .isZero();
+            process.stopIfUnresponsive(Duration.ofMillis(100));
+
+            assertThat(process.isStopped()).isTrue();
+            waitUntil("the process exits", () -> !process.isAlive());
+        } finally {
+            process.stopProcess();
+        }
+    }
+
+    /** {@link ProcessHandle#info} truncates a long command line. */
+    private static String readCommandLine(ProcessHandle process) {
+        try {
+            return Files.readString(Path.of("/proc", String.valueOf(process.pid()), "cmdline"));
+        } catch (IOException _) {
+            return "";
+        }
     }
 
     @Test

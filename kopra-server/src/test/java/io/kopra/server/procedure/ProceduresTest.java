@@ -86,7 +86,8 @@ public class ProceduresTest {
             }
         };
         Procedure procedure = new SupervisedProcedure(
-                blockingEcho,
+                "echo",
+                new SupervisedProcedure.BuiltIn(blockingEcho),
                 MemoryLimits.computeForHeap(1 << 30),
                 new IsolatedRunner(new ChildProcess.Settings(List.of(), Duration.ZERO, 0)),
                 new ProcedureMetrics("echo", new SimpleMeterRegistry()),

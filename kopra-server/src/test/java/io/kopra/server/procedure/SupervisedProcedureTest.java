@@ -163,7 +163,7 @@ class SupervisedProcedureTest {
             })
     void stopsACallThatAllocatesTooMuchAndReturnsItsShare(String action) {
         assertThatThrownBy(() -> executeCall(action, false)).isInstanceOf(IsolationRequiredException.class);
-        assertThat(LIMITS.addAllocatedBytes(0)).isTrue();
+        assertThat(LIMITS.getAllocatedBytes()).isZero();
     }
 
     @Test

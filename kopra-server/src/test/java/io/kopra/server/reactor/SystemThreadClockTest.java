@@ -45,6 +45,23 @@ class SystemThreadClockTest {
     }
 
     @Test
+    void waitIsNotTheJobsWhileAnotherThreadInitializesAClass() throws Exception {
+        ThreadClock clock = startWorker(this::awaitRelease);
+        waitUntil("the job blocks", clock::isBlockedByJob);
+        ClassLoadingActivity activity = ClassLoadingActivity.getCurrentActivity();
+
+        activity.countClass();
+        activity.startLoading();
+        try {
+            assertThat(clock.isBlockedByJob()).isFalse();
+        } finally {
+            activity.finishLoading();
+        }
+
+        waitUntil("the wait is the job's again", clock::isBlockedByJob);
+    }
+
+    @Test
     void countsTheCpuTimeOfARunningThread() throws Exception {
         ThreadClock clock = startWorker(() -> {
             while (released.getCount() > 0) {

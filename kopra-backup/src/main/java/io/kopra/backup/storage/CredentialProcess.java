@@ -17,6 +17,15 @@ import software.amazon.awssdk.auth.credentials.ProcessCredentialsProvider;
 public final class CredentialProcess {
     private static final Duration MIN_REFRESH_INTERVAL = Duration.ofSeconds(1);
 
+    /** The command has failed, and no earlier credentials are valid. */
+    static final class CommandFailedException extends UncheckedIOException {
+        private static final long serialVersionUID = 1L;
+
+        CommandFailedException(IOException cause) {
+            super(cause);
+        }
+    }
+
     private final String command;
     private final InstantSource clock;
     private S3Location location;
@@ -39,7 +48,7 @@ public final class CredentialProcess {
                 location = runCommand();
             } catch (IllegalStateException exception) {
                 if (nowMillis >= location.getExpirationMillis()) {
-                    throw new UncheckedIOException(new IOException(
+                    throw new CommandFailedException(new IOException(
                             "--s3-credential-process failed: "
                                     + Throwables.getRootCause(exception).getMessage(),
                             exception));

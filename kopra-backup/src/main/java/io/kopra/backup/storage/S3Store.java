@@ -1,5 +1,9 @@
 package io.kopra.backup.storage;
 
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.core.ResponseBytes;
+import com.google.common.base.Strings;
+import java.io.EOFException;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
@@ -53,6 +57,7 @@ final class S3Store implements ObjectStore {
     private static final int MAX_CONCURRENT_LISTINGS = 32;
     private static final Set<Integer> TRANSIENT_STATUS_CODES = Set.of(408, 429, 500, 502, 503, 504);
     private static final int RANGE_NOT_SATISFIABLE = 416;
+    private static final String VERSIONING_PROBE_NAME = "versioning-probe";
 
     /** An interrupt ends a blocked socket operation only on a virtual thread. */
     private final ExecutorService requestThreads = Executors.newVirtualThreadPerTaskExecutor();
@@ -84,6 +89,8 @@ final class S3Store implements ObjectStore {
                 .region(Region.of(location.getRegion()))
                 .credentialsProvider(() -> convertCredentials(locationSource.get()))
                 .defaultsMode(DefaultsMode.STANDARD)
+                // The HTTP client drops the error code of a refusal that precedes `100 Continue`.
+                .serviceConfiguration(settings -> settings.expectContinueEnabled(false))
                 .forcePathStyle(true)
                 // The SDK refuses a custom endpoint if the host's configuration enables either.
                 .fipsEnabled(false)
@@ -165,9 +172,18 @@ final class S3Store implements ObjectStore {
     private byte @Nullable [] readBytes(String name, @Nullable String range) {
         Optional<byte[]> bytes = callServer(name, () -> {
             try {
-                return Optional.of(client.getObjectAsBytes(request ->
-                                request.bucket(bucket).key(prefix + name).range(range))
-                        .asByteArrayUnsafe());
+                ResponseBytes<GetObjectResponse> object = client.getObjectAsBytes(
+                        request -> request.bucket(bucket).key(prefix + name).range(range));
+                byte[] content = object.asByteArrayUnsafe();
+                Long expectedLength = object.response().contentLength();
+                // The HTTP client itself notices a missing last chunk.
+                boolean isChunked = object.response()
+                        .sdkHttpResponse()
+                        .firstMatchingHeader("Transfer-Encoding")
+                        .filter("chunked"::equalsIgnoreCase)
+                        .isPresent();
+                requireCompleteResponse(expectedLength == null ? isChunked : expectedLength == content.length);
+                return Optional.of(content);
             } catch (NoSuchKeyException _) {
                 return Optional.empty();
             } catch (S3Exception exception) {
@@ -192,8 +208,8 @@ final class S3Store implements ObjectStore {
                 visitor.accept(object.key().substring(prefix.length()), sizeBytes);
             }
         });
-        ListObjectsV2Response firstPage = callServer(directoryName, () -> client.listObjectsV2(request));
-        if (firstPage.nextContinuationToken() == null) {
+        ListObjectsV2Response firstPage = fetchPage(request);
+        if (!firstPage.isTruncated()) {
             firstPage.contents().forEach(visitObject);
             return;
         }
@@ -208,14 +224,41 @@ final class S3Store implements ObjectStore {
     /** Returns the common prefixes. A retry repeats only one page. */
     private List<String> visitPages(ListObjectsV2Request request, Consumer<S3Object> visitor) {
         List<String> commonPrefixes = new ArrayList<>();
-        Iterator<ListObjectsV2Response> pages =
-                client.listObjectsV2Paginator(request).iterator();
-        while (pages.hasNext()) {
-            ListObjectsV2Response page = callServer(request.prefix().substring(prefix.length()), pages::next);
+        ListObjectsV2Request.Builder nextRequest = request.toBuilder();
+        ListObjectsV2Response page;
+        do {
+            page = fetchPage(nextRequest.build());
             page.contents().forEach(visitor);
             page.commonPrefixes().forEach(commonPrefix -> commonPrefixes.add(commonPrefix.prefix()));
-        }
+            nextRequest.continuationToken(page.nextContinuationToken());
+        } while (page.isTruncated());
         return commonPrefixes;
+    }
+
+    private ListObjectsV2Response fetchPage(ListObjectsV2Request request) {
+        return callServer(request.prefix().substring(prefix.length()), () -> {
+            ListObjectsV2Response page = client.listObjectsV2(request);
+            requireCompletePage(page.isTruncated(), page.nextContinuationToken());
+            return page;
+        });
+    }
+
+    private ListObjectVersionsResponse fetchVersionsOnce(ListObjectVersionsRequest request) {
+        ListObjectVersionsResponse page = client.listObjectVersions(request);
+        requireCompletePage(page.isTruncated(), page.nextKeyMarker());
+        return page;
+    }
+
+    /** A page states that it is the last one, or names the next one. */
+    private static void requireCompletePage(@Nullable Boolean isTruncated, @Nullable String nextPageToken) {
+        requireCompleteResponse(isTruncated != null && !(isTruncated && Strings.isNullOrEmpty(nextPageToken)));
+    }
+
+    /** The HTTP client takes a connection that ends inside the headers for a success with an empty body. */
+    private static void requireCompleteResponse(boolean isComplete) {
+        if (!isComplete) {
+            throw new UncheckedIOException(new EOFException("The server's response is incomplete"));
+        }
     }
 
     /** The size is optional in a listing. Returns nothing if the object has been deleted since. */
@@ -225,9 +268,10 @@ final class S3Store implements ObjectStore {
         }
         return callServer(object.key().substring(prefix.length()), () -> {
             try {
-                return OptionalLong.of(
-                        client.headObject(request -> request.bucket(bucket).key(object.key()))
-                                .contentLength());
+                Long sizeBytes = client.headObject(request -> request.bucket(bucket).key(object.key()))
+                        .contentLength();
+                requireCompleteResponse(sizeBytes != null);
+                return OptionalLong.of(sizeBytes);
             } catch (NoSuchKeyException _) {
                 return OptionalLong.empty();
             }
@@ -245,11 +289,33 @@ final class S3Store implements ObjectStore {
                 () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
     }
 
+    /** Only a versioned bucket creates a marker for an absent object. Unlike GetBucketVersioning, this needs no further permission. */
+    private boolean isBucketVersioned(String probeName) {
+        if (Boolean.TRUE.equals(sendDelete(probeName).deleteMarker())) {
+            return true;
+        }
+        // A response that ends inside its headers lacks the marker too.
+        return callServer(probeName, () -> {
+            try {
+                return !fetchVersionsOnce(ListObjectVersionsRequest.builder()
+                                .bucket(bucket)
+                                .prefix(prefix + probeName)
+                                .build())
+                        .deleteMarkers()
+                        .isEmpty();
+            } catch (S3Exception exception) {
+                // A bucket without versions needs neither this operation nor the permission for it.
+                if (isTransient(exception)) {
+                    throw exception;
+                }
+                return false;
+            }
+        });
+    }
+
     @Override
     public List<Remnant> listRemnants(String directoryName) {
-        // Only a versioned bucket creates a marker for an absent object. Unlike GetBucketVersioning, this needs no
-        // further permission.
-        if (!Boolean.TRUE.equals(sendDelete(directoryName + "/versioning-probe").deleteMarker())) {
+        if (!isBucketVersioned(directoryName + "/" + VERSIONING_PROBE_NAME)) {
             return List.of();
         }
         ListMultimap<String, String> versionIdsByKey = ArrayListMultimap.create();
@@ -258,13 +324,13 @@ final class S3Store implements ObjectStore {
                 ListObjectVersionsRequest.builder().bucket(bucket).prefix(prefix + directoryName + "/");
         ListObjectVersionsResponse page;
         do {
-            page = callServer(directoryName, () -> client.listObjectVersions(request.build()));
+            page = callServer(directoryName, () -> fetchVersionsOnce(request.build()));
             page.versions().stream()
                     .filter(version -> !version.isLatest())
                     .forEach(version -> versionIdsByKey.put(version.key(), version.versionId()));
             markers.addAll(page.deleteMarkers());
             request.keyMarker(page.nextKeyMarker()).versionIdMarker(page.nextVersionIdMarker());
-        } while (Boolean.TRUE.equals(page.isTruncated()));
+        } while (page.isTruncated());
         // The markers are deleted last, because the object would reappear without them.
         markers.forEach(marker -> versionIdsByKey.put(marker.key(), marker.versionId()));
         return markers.stream()
@@ -305,7 +371,9 @@ final class S3Store implements ObjectStore {
             T result = call.get();
             wasReachable = true;
             return result;
-        } catch (SdkException | ConcurrentTasks.ProgressTimeoutException exception) {
+        } catch (CredentialProcess.CommandFailedException exception) {
+            throw exception;
+        } catch (SdkException | UncheckedIOException exception) {
             IOException cause = new IOException(this + name + ": " + exception.getMessage(), exception);
             throw isTransient(exception) ? new RetryPolicy.TransientException(cause) : new UncheckedIOException(cause);
         }

@@ -30,6 +30,9 @@ final class MockS3Server implements AutoCloseable {
         }
     }
 
+    /** Closes the connection after headers that announce a body. */
+    static final Reply HEADERS_WITHOUT_BODY = new Reply(200, "unsent");
+
     /** {@code content} is null in a delete marker. A later version has a lower {@code id}. */
     private record Version(String id, @Nullable String content) {}
 
@@ -37,6 +40,7 @@ final class MockS3Server implements AutoCloseable {
     volatile Function<HttpExchange, @Nullable Reply> interceptor = _ -> null;
 
     volatile boolean isVersioned;
+    volatile boolean omitsDeleteMarkers;
 
     private final NavigableMap<String, List<Version>> versionsByKey = new TreeMap<>();
     private final HttpServer server;
@@ -47,6 +51,14 @@ final class MockS3Server implements AutoCloseable {
             String requestBody = new String(exchange.getRequestBody().readAllBytes(), ISO_8859_1);
             Reply injected = interceptor.apply(exchange);
             Reply reply = injected == null ? executeRequest(exchange, requestBody) : injected;
+            if (omitsDeleteMarkers) {
+                exchange.getResponseHeaders().remove("x-amz-delete-marker");
+            }
+            if (reply.equals(HEADERS_WITHOUT_BODY)) {
+                exchange.sendResponseHeaders(200, 100);
+                exchange.getResponseBody().flush();
+                throw new IOException("injected");
+            }
             exchange.sendResponseHeaders(
                     reply.status(), reply.body().isEmpty() ? -1 : reply.body().length());
             exchange.getResponseBody().write(reply.body().getBytes(ISO_8859_1));

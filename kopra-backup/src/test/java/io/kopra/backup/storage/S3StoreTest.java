@@ -1,5 +1,13 @@
 package io.kopra.backup.storage;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.io.UncheckedIOException;
+import java.io.InputStreamReader;
+import java.io.BufferedReader;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,6 +74,58 @@ class S3StoreTest {
         store.deleteObject("a/1");
 
         assertThat(server.listStoredKeys()).isEmpty();
+    }
+
+    static List<Reply> listIncompletePages() {
+        return List.of(
+                new Reply(200, ""),
+                new Reply(200, "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"),
+                MockS3Server.HEADERS_WITHOUT_BODY);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listIncompletePages")
+    void eachIncompletePageIsFetchedAgain(Reply incompletePage) {
+        server.isVersioned = true;
+        List<String> expectedNames = List.of("a/1", "a/2", "a/3", "a/4");
+        expectedNames.forEach(name -> store.putObject(name, CONTENT));
+        store.putObject("a/deleted", CONTENT);
+        store.deleteObject("a/deleted");
+        AtomicInteger listingCount = new AtomicInteger();
+        server.interceptor = exchange ->
+                exchange.getRequestMethod().equals("GET") && listingCount.incrementAndGet() % 2 == 1
+                        ? incompletePage
+                        : null;
+        server.omitsDeleteMarkers = true;
+
+        assertThat(store.listNames("a")).isEqualTo(expectedNames);
+        assertThat(store.listRemnants("a")).map(ObjectStore.Remnant::name).contains("a/deleted");
+    }
+
+    /** The JDK's server cannot end a response inside its headers. */
+    @Test
+    void objectWhoseResponseEndsInsideItsHeadersIsReadAgain() throws IOException {
+        try (ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+                ObjectStore rawStore = new S3Store(
+                        () -> MockS3Server.createLocation(listener.getLocalPort()),
+                        S3Store.UPLOAD_TIMEOUT,
+                        RetryPolicy.DEFAULT,
+                        true)) {
+            Thread.startVirtualThread(() -> {
+                for (String remainder : List.of("", "Content-Length: 1", "Content-Length: 10\r\n\r\n0123456789")) {
+                    try (Socket socket = listener.accept()) {
+                        BufferedReader request =
+                                new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+                        while (!request.readLine().isEmpty()) {}
+                        socket.getOutputStream().write(("HTTP/1.1 200 OK\r\n" + remainder).getBytes(ISO_8859_1));
+                    } catch (IOException exception) {
+                        throw new UncheckedIOException(exception);
+                    }
+                }
+            });
+
+            assertThat(rawStore.readObject("a/1")).isEqualTo(CONTENT.toByteArray());
+        }
     }
 
     @Test

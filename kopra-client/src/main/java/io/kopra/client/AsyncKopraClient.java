@@ -71,10 +71,15 @@ public final class AsyncKopraClient implements AutoCloseable {
      * Decides a write whose outcome is {@link CommitOutcome.Unknown}, without needing its content. Returns the write's
      * first result if it has one. Otherwise the group records a {@code STALE_POSITION} refusal under {@code
      * transactionId}, so the write never takes effect. The outcome is unknown again if the group cannot commit in time,
-     * or no longer remembers the id.
+     * or no longer remembers the id. A transaction function that wrote nothing has no stored outcome, and is reported as
+     * committed at position 0.
      */
     public CompletableFuture<CommitOutcome> resolveCommit(
             String groupId, TransactionId transactionId, Duration timeout) {
+        if (Requests.isUnsentId(transactionId)) {
+            return CompletableFuture.completedFuture(
+                    new CommitOutcome.Committed(transactionId, 0, HistoryIds.NONE, ByteString.EMPTY));
+        }
         CommitRequest.Builder commit = CommitRequest.newBuilder()
                 .setTransactionId(transactionId.bytes())
                 .setBasePosition(HistoryIds.UNREACHABLE_POSITION)

@@ -264,25 +264,17 @@ final class BatchStream extends FramedStream {
         flushOperations();
     }
 
-    private void refuseTimerChanges() {
-        List<Operation> refusedOperations = new ArrayList<>();
-        unsentOperations.removeIf(operation ->
-                TimerChanges.hasChanges(operation.getRequest().getCommit()) && refusedOperations.add(operation));
-        Response refusal = RetryState.createErrorResponse(
-                ErrorCode.INVALID_REQUEST,
-                describeFailure("Its release has no timers. Upgrade all nodes, and run `kopra upgrade finalize`"));
-        refusedOperations.forEach(
-                operation -> listener.handleCopyEnd(operation, operation.retryState.handleResponse(refusal)));
+    private static boolean hasTimerChanges(Operation operation) {
+        return TimerChanges.hasChanges(operation.getRequest().getCommit());
     }
 
     private void flushOperations() {
         while (!unsentOperations.isEmpty() && !isHoldingRequests && getChannel().isWritable()) {
-            if (ignoresTimers
-                    && unsentOperations.stream()
-                            .anyMatch(operation -> TimerChanges.hasChanges(
-                                    operation.getRequest().getCommit()))) {
-                // A callback may add another such operation.
-                refuseTimerChanges();
+            if (ignoresTimers && unsentOperations.stream().anyMatch(BatchStream::hasTimerChanges)) {
+                // Another node may have executed an earlier copy. A callback may add another such operation.
+                releaseUnsentOperations(
+                        BatchStream::hasTimerChanges,
+                        "Its release has no timers. Upgrade all nodes, and run `kopra upgrade finalize`");
                 continue;
             }
             long nowNanos = System.nanoTime();

@@ -115,7 +115,7 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
         if (!transaction.hasWrites()) {
             return new TransactionResult<>(
                     new Committed(
-                            Requests.generateTransactionId(),
+                            Requests.generateUnsentId(),
                             reader.getVersion().position(),
                             reader.getVersion().historyId(),
                             ByteString.EMPTY),

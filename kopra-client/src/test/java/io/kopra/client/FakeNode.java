@@ -52,6 +52,9 @@ final class FakeNode implements AutoCloseable {
 
     volatile boolean delaysProbes;
 
+    /** Reported to new connections. Release 0.5.0 reports 0. */
+    volatile int highestClusterVersion;
+
     /** The next connection for large requests passes nothing after its hello. */
     final AtomicBoolean dropsNextBulkStream = new AtomicBoolean();
 
@@ -96,7 +99,11 @@ final class FakeNode implements AutoCloseable {
                 StreamHello hello = StreamHello.parseFrom(payload);
                 isDropped =
                         hello.getKind() == StreamKind.STREAM_KIND_CLIENT_BULK && dropsNextBulkStream.getAndSet(false);
-                sendFrame(type, hello);
+                sendFrame(
+                        type,
+                        hello.toBuilder()
+                                .setHighestClusterVersion(highestClusterVersion)
+                                .build());
             } else if (type != FrameType.DATA) {
                 sendFrame(type, shardMap);
             } else if (!isDropped) {

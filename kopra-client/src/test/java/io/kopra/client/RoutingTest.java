@@ -1,5 +1,6 @@
 package io.kopra.client;
 
+import io.kopra.api.proto.CommitRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,6 +76,28 @@ class RoutingTest extends FakeClusterFixture {
                         Refused.class,
                         refusal -> assertThat(refusal.error().getMessage()).contains("has no timers"));
         assertThat(nodes).allSatisfy(node -> assertThat(node.requests).noneMatch(Request::hasCommit));
+    }
+
+    @Test
+    void resendOfATimerChangePassesANodeThatWouldIgnoreIt() {
+        nodes.get(2).highestClusterVersion = 2;
+        CommitRequest.Builder commit = CommitRequest.newBuilder()
+                .setTransactionId(TransactionId.fromName("payment").bytes())
+                .setWrites(Writes.newBuilder().addTimerChanges(TimerChanges.createCancel(Key.fromText("timer"))));
+
+        assertThat(client.executeCommit("group", commit.build(), Duration.ofMinutes(1)))
+                .isInstanceOf(CommitOutcome.Committed.class);
+        assertThat(home.requests).noneMatch(Request::hasCommit);
+    }
+
+    @Test
+    void transactionWithoutWritesIsResolvedAsCommitted() {
+        TransactionId id = client.runTransaction("group", Duration.ofMinutes(1), transaction -> {})
+                .requireCommitted()
+                .transactionId();
+
+        assertThat(client.resolveCommit("group", id, Duration.ofMinutes(1)))
+                .isInstanceOf(CommitOutcome.Committed.class);
     }
 
     @Test

@@ -1,5 +1,11 @@
 package io.kopra.api;
 
+import io.kopra.api.proto.QueueMessage;
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.Timer;
@@ -9,10 +15,18 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The net timer changes of a transaction, one for each key, over the timers that it started from. It enforces no limits. */
+/**
+ * The net timer changes of a transaction, one for each key, over the timers that it started from. The receivers of replaced
+ * schedules are kept too, because only the leader can check the caller's permissions. It enforces no limits.
+ */
 final class TimerBuffer implements TimerReader {
     private final TimerReader base;
     private final Map<ByteString, TimerChange> changes = new LinkedHashMap<>();
+
+    /** Each has only a key, a due time and receivers, and the key's entry in {@link #changes} replaces it. */
+    private final List<TimerChange> replacedSchedules = new ArrayList<>();
+
+    private final Set<String> replacedReceiverIds = new HashSet<>();
     private long byteCount;
     private long messageCount;
     private long fieldCount;
@@ -49,9 +63,28 @@ final class TimerBuffer implements TimerReader {
         TimerChange replaced = changes.put(timerKey, change);
         if (replaced != null) {
             addTotals(replaced, -1);
+            keepReceivers(replaced.getSchedule(), change.getSchedule());
         }
         addTotals(change, 1);
         return true;
+    }
+
+    private void keepReceivers(Timer replaced, Timer replacement) {
+        Set<String> remainingIds = Set.copyOf(replacement.getMessage().getReceiverGroupIdsList());
+        QueueMessage.Builder message = QueueMessage.newBuilder();
+        for (String receiverId : replaced.getMessage().getReceiverGroupIdsList()) {
+            if (!remainingIds.contains(receiverId) && replacedReceiverIds.add(receiverId)) {
+                message.addReceiverGroupIds(receiverId);
+            }
+        }
+        if (message.getReceiverGroupIdsCount() > 0) {
+            message.setConditionalWrite(ConditionalWrite.getDefaultInstance());
+            TimerChange schedule = TimerChange.newBuilder()
+                    .setSchedule(replaced.toBuilder().setMessage(message))
+                    .build();
+            replacedSchedules.add(schedule);
+            addTotals(schedule, 1);
+        }
     }
 
     private void addTotals(TimerChange change, long sign) {
@@ -62,7 +95,10 @@ final class TimerBuffer implements TimerReader {
     }
 
     Collection<TimerChange> getChanges() {
-        return changes.values();
+        return replacedSchedules.isEmpty()
+                ? changes.values()
+                : Stream.concat(replacedSchedules.stream(), changes.values().stream())
+                        .toList();
     }
 
     long getByteCount() {

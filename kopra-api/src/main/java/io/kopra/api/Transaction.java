@@ -31,7 +31,8 @@ public interface Transaction extends ReadTransaction {
 
     /**
      * Sets a timer that queues {@code message} at {@code dueTime}, with this caller's permissions. It replaces any timer with
-     * the same key. A message without a receiver goes to this group. Timers and rows have separate keys.
+     * the same key. A message without a receiver goes to this group. Timers and rows have separate keys. The commit is refused
+     * if the caller may not use a receiver, also if this transaction replaces or cancels the timer afterwards.
      */
     void scheduleMessage(Key timerKey, Instant dueTime, QueueMessage message);
 

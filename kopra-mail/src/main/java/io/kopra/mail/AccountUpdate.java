@@ -139,7 +139,8 @@ final class AccountUpdate {
                 return index;
             }
         }
-        if (folderCount == MAX_FOLDERS) {
+        // A delivery and a scheduled mail have no caller who could get the refusal.
+        if (folderCount >= MAX_FOLDERS && folderId != Mailbox.INBOX && folderId != Mailbox.SENT) {
             throw new IllegalArgumentException("An account can have messages in at most " + MAX_FOLDERS + " folders");
         }
         account.addFolders(FolderCounts.newBuilder().setFolderId(folderId));

@@ -1,5 +1,9 @@
 package io.kopra.mail;
 
+import io.kopra.mail.proto.Mail;
+import io.kopra.api.Limits;
+import com.google.common.collect.Lists;
+import java.util.List;
 import static io.kopra.mail.AccountKeys.createScheduledMailKey;
 import static io.kopra.mail.Values.parseValue;
 
@@ -24,6 +28,9 @@ public final class ScheduledMails {
     /** The refusal code of a cancellation that a restore makes uncertain. */
     public static final String MAY_HAVE_BEEN_SENT = "MAY_HAVE_BEEN_SENT";
 
+    /** This many group ids of any size fit in one timer's message. */
+    private static final int RECEIVERS_PER_TIMER = Limits.MAX_TIMER_MESSAGE_BYTES / (2 * Limits.MAX_GROUP_ID_BYTES);
+
     private ScheduledMails() {}
 
     /** Replaces any scheduled mail with the same id. */
@@ -33,6 +40,13 @@ public final class ScheduledMails {
         RequestValidator.validateMessage(
                 Actions.DELIVER_MESSAGE.createMessage(request.getReceiverIdsList(), request.getMail()));
         Key key = createScheduledMailKey(scheduled.getScheduleId());
+        // The commit checks the caller's permission for the receivers of these timers, which the real one replaces.
+        for (List<String> receiverIds : Lists.partition(request.getReceiverIdsList(), RECEIVERS_PER_TIMER)) {
+            transaction.scheduleMessage(
+                    key,
+                    Limits.MAX_DUE_TIME,
+                    Actions.DELIVER_MESSAGE.createMessage(receiverIds, Mail.getDefaultInstance()));
+        }
         transaction.putValue(key, scheduled.toByteString());
         Actions.scheduleItem(
                 transaction, key, Actions.SEND_SCHEDULED_MAIL, scheduled.getScheduleId(), scheduled.getSendMillis());

@@ -112,6 +112,16 @@ class MailTimersTest {
     }
 
     @Test
+    void commitOfAScheduledMailNamesItsReceiverForThePermissionCheck() {
+        scheduleMail(10, "bob");
+
+        assertThat(group.lastWrites.getTimerChangesList())
+                .flatMap(change -> change.getSchedule().getMessage().getReceiverGroupIdsList())
+                .containsExactly("bob");
+        assertThat(group.timers.values()).map(Timer::getDueMillis).containsExactly(10L);
+    }
+
+    @Test
     void reminderArrivesOnceAlthoughItsEventIsEdited() {
         saveEvent("Dentist", 10);
         Timer fired = fireTimer(10);

@@ -109,6 +109,20 @@ class MailboxTest {
     }
 
     @Test
+    void sendsMailAtTheFolderLimit() {
+        importMessages(AccountUpdate.MAX_FOLDERS);
+        for (int uid = 1; uid < AccountUpdate.MAX_FOLDERS; uid++) {
+            moveMessage(uid, Mailbox.SENT + uid);
+        }
+
+        group.runFunction(
+                Mailbox::sendMessage,
+                SendRequest.newBuilder().addReceiverIds("bob").build());
+
+        assertThat(group.lastWrites.getMessagesList()).hasSize(1);
+    }
+
+    @Test
     void recountsRandomActions() {
         List<Change> changes = runRandomActions(1_000);
         AccountRecount recount = recountAccount(group.beginTransaction());

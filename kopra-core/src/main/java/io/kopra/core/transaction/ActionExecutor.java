@@ -113,7 +113,7 @@ final class ActionExecutor {
             entry.addUserMutation(writes.getMutations(index));
         }
         for (int index = 0; index < writes.getMessagesCount(); index++) {
-            writes.getMessages(index).getReceiverGroupIdsList().forEach(Authorities::checkWritable);
+            Authorities.checkReceivers(writes.getMessages(index), authority);
             Outbox.enqueueMessage(writes.getMessages(index), index, authority, entry);
         }
         if (writes.getMutationsCount() > 0 || writes.getMessagesCount() > 0) {

@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import io.kopra.api.proto.QueueMessage;
 import com.google.common.base.CharMatcher;
 import io.kopra.api.KopraException;
 import io.kopra.api.Shards;
@@ -54,6 +55,14 @@ public final class Authorities {
         }
     }
 
+    /** Throws {@code PERMISSION_DENIED} unless {@code authority} may write each receiver of {@code message}. */
+    static void checkReceivers(QueueMessage message, Authority authority) {
+        for (String receiverGroupId : message.getReceiverGroupIdsList()) {
+            checkWritable(receiverGroupId);
+            checkAccess(authority, receiverGroupId);
+        }
+    }
+
     /** Throws {@code PERMISSION_DENIED} for a system group that only the nodes write. */
     public static void checkWritable(String groupId) {
         if (Shards.isNodeOwnedGroup(groupId)) {
@@ -64,15 +73,19 @@ public final class Authorities {
         }
     }
 
+    /** Returns {@code claimed}, which is part of the data of {@code caller}, without any permission that the caller lacks. */
+    static Authority limitAuthority(Authority claimed, Authority caller) {
+        boolean isInsidePrefix = matchesPrefix(claimed.getGroupPrefix(), caller.getGroupPrefix());
+        return Authority.newBuilder()
+                .setGroupPrefix(isInsidePrefix ? claimed.getGroupPrefix() : caller.getGroupPrefix())
+                .setIsPrivileged(claimed.getIsPrivileged() && caller.getIsPrivileged())
+                .build();
+    }
+
     /** Returns what both may do. Both must have access to {@code groupId}, so the shorter prefix matches all that the longer does. */
     static Authority intersectAuthorities(Authority first, Authority second, String groupId) {
         checkAccess(first, groupId);
         checkAccess(second, groupId);
-        boolean isFirstNarrower =
-                first.getGroupPrefix().length() > second.getGroupPrefix().length();
-        return Authority.newBuilder()
-                .setGroupPrefix(isFirstNarrower ? first.getGroupPrefix() : second.getGroupPrefix())
-                .setIsPrivileged(first.getIsPrivileged() && second.getIsPrivileged())
-                .build();
+        return limitAuthority(second, first);
     }
 }

@@ -22,7 +22,7 @@ final class Outbox {
     private Outbox() {}
 
     /**
-     * Throws {@code PERMISSION_DENIED} if {@code authority} may not use a receiver.
+     * Refuses no message, since a restored or fired one was accepted earlier. Each receiver checks {@code authority}.
      *
      * @param index orders the messages of {@code entry}, and differs for each
      */
@@ -38,7 +38,6 @@ final class Outbox {
                 .build();
         entry.addMutation(RowSpace.OUTBOX_MESSAGES.createPut(messageKey, outboxMessage.toByteString()));
         for (String receiverGroupId : message.getReceiverGroupIdsList()) {
-            Authorities.checkAccess(authority, receiverGroupId);
             entry.addMutation(RowSpace.OUTBOX_DELIVERIES.createPut(
                     OutboxKeys.encodeDeliveryKey(receiverGroupId, sequence), OutboxKeys.encodeDeliveryValue(sequence)));
         }

@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import io.kopra.core.proto.Authority;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.KopraException;
@@ -21,12 +22,12 @@ final class RestoredTimers {
     private RestoredTimers() {}
 
     /** Throws {@link KopraException} if a timer of {@code chunk} is malformed or repeats a key, or if the restore omits the timers. */
-    static void stageTimers(RestoreChunk chunk, String groupId, EntryBuilder entry) {
+    static void stageTimers(RestoreChunk chunk, String groupId, Authority callerAuthority, EntryBuilder entry) {
         TimerRows layout = TimerRows.getStagingRows(entry.getContext().state());
         boolean hasEarlierTimers = entry.getState().hasStagedTimers();
         Set<ByteString> timerKeys = new HashSet<>();
         for (Row row : chunk.getTimerRowsList()) {
-            StoredTimer timer = parseTimer(row, chunk.getGeneration() == 0, groupId);
+            StoredTimer timer = parseTimer(row, chunk.getGeneration() == 0, groupId, callerAuthority);
             if (!timerKeys.add(row.getKey())
                     || (hasEarlierTimers && entry.readValue(layout.timerSpace(), row.getKey()) != null)) {
                 throw new KopraException(ErrorCode.INVALID_REQUEST, "timer_rows has a key more than once");
@@ -50,9 +51,10 @@ final class RestoredTimers {
         }
     }
 
-    private static StoredTimer parseTimer(Row row, boolean mustSuspend, String groupId) {
+    private static StoredTimer parseTimer(Row row, boolean mustSuspend, String groupId, Authority callerAuthority) {
         try {
             StoredTimer.Builder timer = StoredTimer.newBuilder().mergeFrom(row.getValue());
+            timer.setAuthority(Authorities.limitAuthority(timer.getAuthority(), callerAuthority));
             QueueMessage message = QueueMessage.parseFrom(timer.getMessage());
             boolean isSuspended = mustSuspend || timer.getIsSuspended();
             RequestValidator.validateTimer(TimerRows.convertTimer(

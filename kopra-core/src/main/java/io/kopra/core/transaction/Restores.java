@@ -71,7 +71,7 @@ final class Restores {
             entry.addMutation(stagingSpace.createPut(row.getKey(), row.getValue()));
         }
         RestoredTransactions.stageRecords(chunk, authority, entry);
-        RestoredTimers.stageTimers(chunk, groupId, entry);
+        RestoredTimers.stageTimers(chunk, groupId, authority, entry);
         if (chunk.getIsLast()) {
             switchSpaces(chunk, groupId, entry);
             if (!chunk.hasStoredState()) {

@@ -90,10 +90,7 @@ final class TimerEditor {
 
     /** A firing cannot be refused, so this must pass before a timer is stored as pending. */
     static void checkReceivers(QueueMessage message, String groupId, Authority authority) {
-        for (String receiverGroupId : addDefaultReceiver(message, groupId).getReceiverGroupIdsList()) {
-            Authorities.checkWritable(receiverGroupId);
-            Authorities.checkAccess(authority, receiverGroupId);
-        }
+        Authorities.checkReceivers(addDefaultReceiver(message, groupId), authority);
     }
 
     /** Accounts for {@code timer} in the summary of its space. */
@@ -117,7 +114,7 @@ final class TimerEditor {
                 entry.getState().hasTimers() || !buffer.isEmpty() ? layout.readStoredTimer(timerKey, rows) : null;
         if (change.hasResume()) {
             if (previous != null && previous.getIsSuspended()) {
-                // Any client can restore a chunk with any authority, so the caller's own also limits the timer.
+                // Release 0.6.0 has stored the authority of any client's chunk, so the caller's own also limits the timer.
                 Authority sharedAuthority =
                         Authorities.intersectAuthorities(authority, previous.getAuthority(), groupId);
                 entry.reserveBytes(previous.getSerializedSize());

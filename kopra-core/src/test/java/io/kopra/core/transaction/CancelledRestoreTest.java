@@ -43,6 +43,22 @@ class CancelledRestoreTest {
         assertThat(listOutboxArguments()).containsExactly("restored0", "restored1");
     }
 
+    /** Release 0.5.0 let the prefix {@code user} send to {@code user-2}. */
+    @Test
+    void enqueuesAMessageWhosePrefixDoesNotCoverItsReceiver() {
+        CommitRequest.Builder commit = TestCalls.createRestoreChunk(1, 1, "restored1", true);
+        commit.getRestoreChunkBuilder()
+                .setGeneration(1)
+                .addMessagesBuilder()
+                .setGroupPrefix("user")
+                .setUndelivered(TestCalls.createMessage("restored1", List.of("user-2")));
+        assertThat(submitCommit(commit)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+
+        cancelRestore();
+
+        assertThat(listOutboxArguments()).containsExactly("restored0", "restored1");
+    }
+
     private void cancelRestore() {
         setIsRestoring(false);
         CommitRequest.Builder discard =

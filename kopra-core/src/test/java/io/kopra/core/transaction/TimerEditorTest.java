@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import io.kopra.core.proto.Authority;
 import static io.kopra.core.transaction.TestCalls.GROUP_ID;
 import static io.kopra.core.transaction.TestCalls.createCall;
 import static io.kopra.core.transaction.TestCalls.createCommit;
@@ -171,6 +172,45 @@ class TimerEditorTest {
     }
 
     @Test
+    void restoredTimerHasNoPermissionThatTheRestoringCallerLacks() {
+        submitAsAdmin(createChanges(
+                createSchedule("own", 10),
+                TimerChanges.createSchedule(
+                        Key.fromText("foreign"), Instant.ofEpochMilli(10), createMessage("x", List.of("other/bob")))));
+        group.submitCall(createCall(createCommit().setRestoreChunk(createBackup())).toBuilder()
+                .setGroupPrefix("tenant")
+                .build());
+
+        Response foreignResume = submitAsAdmin(createChanges(TimerChanges.createResume(Key.fromText("foreign"))));
+        submitAsAdmin(createChanges(TimerChanges.createResume(Key.fromText("own"))));
+        fireTimers(10);
+
+        assertThat(foreignResume.getError().getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+        assertThat(listOutbox())
+                .map(OutboxMessage::getAuthority)
+                .containsExactly(Authority.newBuilder().setGroupPrefix("tenant").build());
+    }
+
+    @Test
+    void receiversOfAReplacedTimerAreChecked() {
+        TestGroup replacingGroup = new TestGroup((transaction, receiver) -> {
+            Key key = Key.fromText("timer");
+            transaction.scheduleCall(key, Instant.ofEpochMilli(10), receiver.toStringUtf8(), "p", ByteString.EMPTY);
+            transaction.scheduleCall(key, Instant.ofEpochMilli(20), "p", ByteString.EMPTY);
+            return ByteString.EMPTY;
+        });
+
+        assertThat(Stream.of("other/bob", "tenant/bob")
+                        .map(receiver -> createCall(TestCalls.createProcedureCommit(receiver)).toBuilder()
+                                .setGroupPrefix("tenant")
+                                .build())
+                        .map(call -> replacingGroup.submitCall(call).getError().getCode()))
+                .containsExactly(ErrorCode.PERMISSION_DENIED, ErrorCode.ERROR_CODE_UNSPECIFIED);
+        assertThat(replacingGroup.listStoredRows(RowSpace.DUE_TIMES)).hasSize(1);
+        assertThat(replacingGroup.state.getTimers().getNextDueMillis()).isEqualTo(20);
+    }
+
+    @Test
     void stagedTimersStayInvisibleAndEndWithTheirRestore() {
         commitChanges(createSchedule("a", 10));
         RestoreChunk.Builder firstChunk = createBackup().setRestoreId(1).setIsLast(false);
@@ -281,6 +321,11 @@ class TimerEditorTest {
         return group.submitCall(createCall(createChanges(change)).toBuilder()
                 .setGroupPrefix(groupPrefix)
                 .build());
+    }
+
+    private Response submitAsAdmin(CommitRequest.Builder commit) {
+        return group.submitCall(
+                createCall(commit).toBuilder().setIsPrivileged(true).build());
     }
 
     private String cancelInProcedure(String name) {

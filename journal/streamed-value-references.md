@@ -51,6 +51,8 @@ reference's prefix, and puts a retention row for each stored value that it finds
 
 A reference that is compressed, encoded or stored elsewhere leaves the same rows as a deleted one, so no migration can tell the two apart.
 
+That search [lost attachments](bugs/upgrade_deletes_moved_embedded_value.md). Release 0.7.0 takes the first option of the table, and adds a command that releases the chunks.
+
 ## Rules that the model needed
 
 - **Any put of a reference attaches the upload.** Otherwise a row that got its reference from `putValue` would dangle when the upload expires.

@@ -27,6 +27,12 @@ public record StreamedValue(TransactionId uploadId, long sizeBytes) {
     /** The keys below {@link #KEY_PREFIX}: a scan or watch of this range receives no chunks. */
     public static final KeyRange APPLICATION_KEYS = KeyRanges.createRange(ByteString.EMPTY, KEY_PREFIX.bytes());
 
+    /**
+     * Has a row for each value from release 0.5.0 or earlier that no row has as its whole value, and that the group keeps since
+     * its reference may be stored in another form. A delete of exactly this range makes the group delete all those values.
+     */
+    public static final KeyRange RETENTION_KEYS = UploadKeys.RETENTION_KEYS;
+
     private static final int ENCODED_BYTES = KEY_PREFIX.bytes().size() + TransactionId.SIZE_BYTES + Long.BYTES;
 
     /** Returns the bytes that an attached key holds. They also pass the reference to a procedure. */

@@ -18,6 +18,8 @@ public final class UploadKeys {
     public static final KeyRange MARKER_KEYS = MARKER_PREFIX.getPrefixRange();
     public static final KeyRange CHUNK_KEYS = CHUNK_PREFIX.getPrefixRange();
 
+    static final KeyRange RETENTION_KEYS = RETENTION_PREFIX.getPrefixRange();
+
     private UploadKeys() {}
 
     /** Returns whether {@code key} is in {@link #ALL_KEYS}. It allocates nothing for a tuple key or a text key. */

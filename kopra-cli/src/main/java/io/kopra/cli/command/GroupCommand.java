@@ -1,5 +1,7 @@
 package io.kopra.cli.command;
 
+import io.kopra.api.StreamedValue;
+import io.kopra.api.Mutations;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
 import java.util.List;
@@ -13,7 +15,8 @@ import picocli.CommandLine.Option;
             GroupDescribeCommand.class,
             GroupListCommand.class,
             GroupCommand.Delete.class,
-            GroupCommand.Place.class
+            GroupCommand.Place.class,
+            GroupCommand.ReleaseValues.class
         })
 public final class GroupCommand {
     @Command(name = "delete", description = "Delete all rows of a group. Its positions are never reused.")
@@ -21,6 +24,16 @@ public final class GroupCommand {
         @Override
         void setAction(CommitRequest.Builder commit) {
             commit.setDeleteGroup(DeleteGroup.getDefaultInstance());
+        }
+    }
+
+    @Command(
+            name = "release-values",
+            description = "Delete the streamed values from release 0.5.0 or earlier that no row has as its whole value.")
+    static final class ReleaseValues extends WriteCommand {
+        @Override
+        void setAction(CommitRequest.Builder commit) {
+            commit.getWritesBuilder().addMutations(Mutations.createDeleteRange(StreamedValue.RETENTION_KEYS));
         }
     }
 

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One entry's view of the markers, size counters and chunks in {@link UploadKeys#ALL_KEYS}. It sees its own mutations. */
 final class UploadRows {
+    /** The value of a retention row that prevents the retention. */
+    private static final ByteString RELEASED = ByteString.copyFrom(new byte[] {1});
+
     private final EntryBuilder entry;
     private final RowSpace space;
     private final WriteBuffer changes = new WriteBuffer();
@@ -81,7 +84,23 @@ final class UploadRows {
     }
 
     boolean isRetained(TransactionId uploadId) {
-        return rows.getValue(UploadKeys.createRetentionKey(uploadId).bytes()) != null;
+        return ByteString.EMPTY.equals(readRetentionRow(uploadId));
+    }
+
+    boolean isReleased(TransactionId uploadId) {
+        return RELEASED.equals(readRetentionRow(uploadId));
+    }
+
+    private @Nullable ByteString readRetentionRow(TransactionId uploadId) {
+        return rows.getValue(UploadKeys.createRetentionKey(uploadId).bytes());
+    }
+
+    /** Makes the first count delete the chunks, unless it finds another reference. */
+    void markReleased(TransactionId uploadId) {
+        if (hasChunks(uploadId)) {
+            addMutation(
+                    Mutations.createPut(UploadKeys.createRetentionKey(uploadId).bytes(), RELEASED));
+        }
     }
 
     /** Excludes the chunks from sweeps, until a row has their reference as its whole value. */
@@ -90,7 +109,7 @@ final class UploadRows {
     }
 
     void endRetention(TransactionId uploadId) {
-        if (isRetained(uploadId)) {
+        if (readRetentionRow(uploadId) != null) {
             addMutation(Mutations.createDelete(
                     UploadKeys.createRetentionKey(uploadId).bytes()));
         }

@@ -1,7 +1,6 @@
 package io.kopra.core.transaction;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
+import io.kopra.api.Mutations;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Limits;
@@ -19,7 +18,8 @@ import io.kopra.core.proto.ValueIndexPhase;
 
 /**
  * Builds a group's {@link ValueIndex} from its user rows, one bounded step in each entry, while writes go on. It counts the
- * references, and then deletes the chunks that have neither a reference nor a marker.
+ * references, and then deletes the chunks that have neither a reference nor a marker. In rows of data format 6 a reference in
+ * any form stayed readable, so their first count retains those chunks instead.
  */
 public final class ValueIndexBuilder {
     /** A step of the sweep ends once it has read this much. It reads the first chunk of each value. */
@@ -47,23 +47,34 @@ public final class ValueIndexBuilder {
     /** Moves a group out of {@code VALUES_UNCHECKED}, with at most one read. */
     static void checkForValues(EntryBuilder entry) {
         EvaluationContext context = entry.getContext();
-        startFirstCount(
+        startCount(
                 !ValueTracker.hasNoValues(context) && hasUploadRows(RowSpace.getUserSpace(context.state()), entry),
+                /* retainsValues= */ true,
                 entry);
     }
 
     /** Replaces the index in the entry of {@code lastChunk}. A backup has no index. */
     static void resetForRestore(RestoreChunk lastChunk, EntryBuilder entry) {
-        startFirstCount(
+        GroupState backupState =
+                RestoredTransactions.parseInput(GroupState.parser(), lastChunk.getStoredState(), "stored_state");
+        startCount(
                 lastChunk.getRowsList().stream().anyMatch(row -> UploadKeys.isReserved(row.getKey()))
                         || hasUploadRows(
                                 RowSpace.getStagingSpace(entry.getContext().state()), entry),
+                backupState.getValueIndexPhase() == ValueIndexPhase.VALUES_UNCHECKED
+                        || backupState.getRetainsEmbeddedValues(),
                 entry);
     }
 
-    private static void startFirstCount(boolean hasValues, EntryBuilder entry) {
+    /** Ends every retention, and starts a count that deletes the chunks without a reference. */
+    static void releaseRetainedValues(UploadRows uploads, EntryBuilder entry) {
+        uploads.addMutation(Mutations.createDeleteRange(StreamedValue.RETENTION_KEYS));
+        startCount(uploads.findFirstRow(UploadKeys.ALL_KEYS) != null, /* retainsValues= */ false, entry);
+    }
+
+    private static void startCount(boolean hasValues, boolean retainsValues, EntryBuilder entry) {
         ValueIndex.resetIndex(hasValues, entry);
-        entry.getState().setRetainsEmbeddedValues(hasValues);
+        entry.getState().setRetainsEmbeddedValues(hasValues && retainsValues);
     }
 
     /** Evaluates a {@code ValueIndexStep}. */
@@ -81,7 +92,9 @@ public final class ValueIndexBuilder {
 
     /** Sets the phase of a group whose index is complete, and whose chunks all have a reference or a marker. */
     static void setFinalPhase(ValueIndex index, UploadRows uploads, EntryBuilder entry) {
-        boolean hasValues = !index.isEmpty() || uploads.findFirstRow(UploadKeys.MARKER_KEYS) != null;
+        boolean hasValues = !index.isEmpty()
+                || uploads.findFirstRow(UploadKeys.MARKER_KEYS) != null
+                || uploads.findFirstRow(StreamedValue.RETENTION_KEYS) != null;
         entry.getState()
                 .setValueIndexPhase(hasValues ? ValueIndexPhase.VALUES_INDEXED : ValueIndexPhase.VALUES_ABSENT)
                 .clearValueIndexCursor()
@@ -102,16 +115,7 @@ public final class ValueIndexBuilder {
                         cursor, isBelowUploads ? UploadKeys.ALL_KEYS.getStart() : ByteString.EMPTY))
                 .build();
         QueryResult page = new RowSpaceReader(userSpace, entry.getContext().rows()).scanRows(scan);
-        long readChunkCount = 0;
         for (Row row : page.getRowsList()) {
-            if (readChunkCount * StreamedValue.CHUNK_BYTES >= MAX_SWEPT_BYTES) {
-                state.setValueIndexCursor(row.getKey());
-                index.writeChanges();
-                return;
-            }
-            if (state.getRetainsEmbeddedValues() && !StreamedValue.isReference(row.getValue())) {
-                readChunkCount += retainEmbeddedValues(row.getValue());
-            }
             if (StreamedValue.isReference(row.getValue()) && index.putReference(row.getKey(), row.getValue())) {
                 TransactionId uploadId =
                         StreamedValue.decodeReference(row.getValue()).uploadId();
@@ -133,26 +137,6 @@ public final class ValueIndexBuilder {
         index.writeChanges();
     }
 
-    /** Retains the stored values whose references are inside {@code rowValue}, and returns their count. */
-    private int retainEmbeddedValues(ByteString rowValue) {
-        String bytes = rowValue.toString(ISO_8859_1);
-        String prefix = StreamedValue.KEY_PREFIX.bytes().toString(ISO_8859_1);
-        int retainedCount = 0;
-        for (int offset = bytes.indexOf(prefix); offset >= 0; offset = bytes.indexOf(prefix, offset + 1)) {
-            int idOffset = offset + prefix.length();
-            if (idOffset + TransactionId.SIZE_BYTES > rowValue.size()) {
-                break;
-            }
-            TransactionId uploadId =
-                    new TransactionId(rowValue.substring(idOffset, idOffset + TransactionId.SIZE_BYTES));
-            if (!uploads.isRetained(uploadId) && !uploads.hasMarker(uploadId) && uploads.hasChunks(uploadId)) {
-                uploads.retainChunks(uploadId);
-                retainedCount++;
-            }
-        }
-        return retainedCount;
-    }
-
     private void sweepChunks() {
         entry.reserveBytes(Limits.MAX_VALUE_BYTES);
         for (long readBytes = 0; readBytes < MAX_SWEPT_BYTES; ) {
@@ -171,7 +155,11 @@ public final class ValueIndexBuilder {
             if (index.readUsage(uploadId).getReferenceCount() > 0) {
                 uploads.endRetention(uploadId);
             } else if (!uploads.hasMarker(uploadId) && !uploads.isRetained(uploadId)) {
-                uploads.deleteChunks(uploadId);
+                if (state.getRetainsEmbeddedValues() && !uploads.isReleased(uploadId)) {
+                    uploads.retainChunks(uploadId);
+                } else {
+                    uploads.deleteChunks(uploadId);
+                }
             }
             state.setValueIndexCursor(
                     UploadKeys.createChunkPrefix(uploadId).getPrefixRange().getEnd());

@@ -1,5 +1,7 @@
 package io.kopra.core.transaction;
 
+import io.kopra.api.proto.Scan;
+import io.kopra.api.RowIterator;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.KeyRanges;
@@ -28,6 +30,9 @@ final class ValueTracker {
     private static final List<KeyRange> UNRESERVED_RANGES = List.of(
             StreamedValue.APPLICATION_KEYS, KeyRanges.createRange(UploadKeys.ALL_KEYS.getEnd(), ByteString.EMPTY));
 
+    /** One entry reads this much of the rows that it replaces in a first count. The values of further rows are retained. */
+    private static final int MAX_REPLACED_BYTES = Limits.MAX_TRANSACTION_BYTES;
+
     private final EntryBuilder entry;
     private final RowSpace userSpace;
     private final ValueIndex index;
@@ -36,6 +41,12 @@ final class ValueTracker {
 
     /** The uploads whose markers the entry deletes, because it attaches or discards them. */
     private final Set<TransactionId> finishedUploadIds = new LinkedHashSet<>();
+
+    /** The values whose references the entry removes during a first count, whether the index has them or not. */
+    private final Set<TransactionId> replacedIds = new LinkedHashSet<>();
+
+    private long replacedBytes;
+    private boolean releasesRetainedValues;
 
     ValueTracker(EntryBuilder entry) {
         this.entry = entry;
@@ -62,12 +73,17 @@ final class ValueTracker {
     /** Returns whether {@code mutation} needs a tracker even in a group that has no streamed value. */
     static boolean introducesValue(Mutation mutation) {
         Row row = mutation.getPut();
-        return StreamedValue.isReference(row.getValue()) || UploadKeys.isReserved(row.getKey());
+        return StreamedValue.isReference(row.getValue()) || UploadKeys.isReserved(row.getKey()) || isRelease(mutation);
+    }
+
+    private static boolean isRelease(Mutation mutation) {
+        return mutation.hasDeleteRange() && mutation.getDeleteRange().equals(StreamedValue.RETENTION_KEYS);
     }
 
     /** Throws {@code INVALID_REQUEST} for a put in {@link UploadKeys#ALL_KEYS} that is no part of an unattached upload. */
     void addMutation(Mutation mutation) {
         if (mutation.hasDeleteRange()) {
+            releasesRetainedValues |= isRelease(mutation);
             deleteUnreservedRows(mutation.getDeleteRange());
             return;
         }
@@ -75,6 +91,9 @@ final class ValueTracker {
         if (UploadKeys.isReserved(key)) {
             addUploadMutation(key, mutation);
             return;
+        }
+        if (isInFirstCount()) {
+            collectReplacedIds(KeyRanges.createRange(key, KeyRanges.computeSuccessor(key)));
         }
         ByteString value = mutation.getPut().getValue();
         if (!StreamedValue.isReference(value)) {
@@ -94,6 +113,15 @@ final class ValueTracker {
                 StreamedValue.MAX_UPLOADS_PER_TRANSACTION);
         finishedUploadIds.forEach(uploads::deleteMarker);
         index.writeChanges();
+        if (releasesRetainedValues) {
+            ValueIndexBuilder.releaseRetainedValues(uploads, entry);
+            return;
+        }
+        if (isInFirstCount()) {
+            replacedIds.addAll(index.listReleasedIds());
+            replacedIds.addAll(finishedUploadIds);
+            replacedIds.stream().limit(ValueIndex.MAX_REMOVED_REFERENCES).forEach(uploads::markReleased);
+        }
         ValueIndexPhase phase = entry.getState().getValueIndexPhase();
         if (phase == ValueIndexPhase.VALUES_COUNTING) {
             // A row that the index lacks may refer to any value. ValueIndexBuilder deletes the chunks afterwards.
@@ -110,10 +138,31 @@ final class ValueTracker {
         }
     }
 
+    private boolean isInFirstCount() {
+        return entry.getState().getRetainsEmbeddedValues()
+                && entry.getState().getValueIndexPhase() == ValueIndexPhase.VALUES_COUNTING;
+    }
+
+    private void collectReplacedIds(KeyRange range) {
+        RowIterator rows = new RowIterator(
+                Scan.newBuilder().setRange(range).build(),
+                new RowSpaceReader(userSpace, entry.getContext().rows())::scanRows);
+        while (replacedBytes < MAX_REPLACED_BYTES && rows.hasNext()) {
+            Row row = rows.next();
+            replacedBytes += row.getSerializedSize() + Limits.ROW_OVERHEAD_BYTES;
+            if (StreamedValue.isReference(row.getValue())) {
+                replacedIds.add(StreamedValue.decodeReference(row.getValue()).uploadId());
+            }
+        }
+    }
+
     private void deleteUnreservedRows(KeyRange range) {
         for (KeyRange unreservedRange : UNRESERVED_RANGES) {
             KeyRange part = KeyRanges.intersectRanges(range, unreservedRange);
             if (!KeyRanges.isEmptyRange(part)) {
+                if (isInFirstCount()) {
+                    collectReplacedIds(part);
+                }
                 index.removeReferences(part);
                 entry.addMutation(userSpace, Mutations.createDeleteRange(part));
             }
@@ -133,10 +182,10 @@ final class ValueTracker {
                                 .formatted(Key.fromBytes(key)));
             }
             uploads.addMutation(mutation);
-        } else if (uploadId == null) {
+        } else if (uploadId == null && !KeyRanges.containsKey(StreamedValue.RETENTION_KEYS, key)) {
             // Data formats 1 to 6 allowed any key under the prefix.
             uploads.addMutation(mutation);
-        } else if (isMarker && uploads.hasMarker(uploadId)) {
+        } else if (uploadId != null && isMarker && uploads.hasMarker(uploadId)) {
             finishedUploadIds.add(uploadId);
         }
     }
@@ -165,5 +214,8 @@ final class ValueTracker {
                             .formatted(value.sizeBytes(), uploadId));
         }
         index.recordSize(uploadId, value.sizeBytes());
+        if (uploads.isRetained(uploadId)) {
+            uploads.endRetention(uploadId);
+        }
     }
 }

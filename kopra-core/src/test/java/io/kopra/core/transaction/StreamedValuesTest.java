@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import com.google.common.collect.Sets;
 import static io.kopra.core.transaction.TestCalls.createCall;
 import static io.kopra.core.transaction.TestCalls.createCommit;
 import static io.kopra.core.transaction.TestCalls.encodeText;
@@ -43,9 +44,10 @@ class StreamedValuesTest {
 
     private final TestGroup group = new TestGroup(StreamedValuesTest::applyArgument);
 
-    // The reference model: a value exists while it is unattached, or while a row holds its reference.
+    // The reference model: a value exists while it is unattached or retained, or while a row holds its reference.
     private final Map<ByteString, ByteString> expectedRows = new TreeMap<>(KeyRanges.KEY_ORDER);
     private final Set<TransactionId> unattachedIds = new HashSet<>();
+    private final Set<TransactionId> retainedIds = new HashSet<>();
     private final List<StreamedValue> allValues = new ArrayList<>();
     private long messageCount;
 
@@ -59,8 +61,16 @@ class StreamedValuesTest {
         Random random = new Random(seed);
         uploadValue();
         for (int step = 0; step < 300; step++) {
-            switch (random.nextInt(40)) {
-                case 0 -> convertToFormat6(random.nextBoolean() ? List.of() : List.of(createChunkPut(createValue())));
+            switch (random.nextInt(41)) {
+                case 0 -> {
+                    // Format 6 has no retention rows, so it cannot tell which unreferenced chunks await a sweep.
+                    convertToFormat6(random.nextBoolean() ? List.of() : List.of(createChunkPut(createValue())));
+                    retainedIds.addAll(Sets.difference(listStoredIds(), listExpectedIds()));
+                }
+                case 40 -> {
+                    assertSuccess(commitMutations(Mutations.createDeleteRange(StreamedValue.RETENTION_KEYS)));
+                    retainedIds.clear();
+                }
                 case 1 -> assertSuccess(group.restoreBackup(group.createBackup().clearTransactionRows()));
                 case 2, 3, 4, 5, 6, 7 -> uploadValue();
                 case 8, 9 -> {
@@ -173,13 +183,41 @@ class StreamedValuesTest {
     }
 
     @Test
+    void keepsEachUnreferencedValueOfFormat6UntilItsRelease() {
+        StreamedValue encodedValue = createValue();
+        StreamedValue referencedValue = createValue();
+        convertToFormat6(List.of(
+                createChunkPut(encodedValue), createChunkPut(referencedValue), createReferencePut("a", referencedValue)));
+
+        assertSuccess(group.restoreBackup(group.createBackup().clearTransactionRows()));
+        finishIndex();
+        assertThat(listStoredIds()).containsExactlyInAnyOrder(encodedValue.uploadId(), referencedValue.uploadId());
+
+        assertSuccess(commitMutations(Mutations.createDeleteRange(StreamedValue.RETENTION_KEYS)));
+        finishIndex();
+        assertThat(listStoredIds()).containsExactly(referencedValue.uploadId());
+    }
+
+    @Test
+    void restoreOfACountedGroupRetainsNoValue() {
+        StreamedValue value = uploadValue();
+        assertSuccess(commitMutations(
+                createReferencePut("a", value),
+                Mutations.createPut(encodeText("log"), CHUNK.concat(value.encodeReference()))));
+        assertSuccess(group.restoreBackup(group.createBackup().clearTransactionRows()));
+
+        assertSuccess(commitMutations(Mutations.createDelete(encodeText("a"))));
+        finishIndex();
+
+        assertThat(listStoredIds()).isEmpty();
+    }
+
+    @Test
     void keepsAValueOfFormat6WhoseReferenceIsInsideAnotherValue() {
         StreamedValue embeddedValue = createValue();
         ByteString record = CHUNK.concat(embeddedValue.encodeReference()).concat(StreamedValue.KEY_PREFIX.bytes());
         convertToFormat6(List.of(
-                createChunkPut(embeddedValue),
-                createChunkPut(createValue()),
-                Mutations.createPut(ByteString.copyFromUtf8("record"), record)));
+                createChunkPut(embeddedValue), Mutations.createPut(ByteString.copyFromUtf8("record"), record)));
 
         finishIndex();
         assertThat(listStoredIds()).containsExactly(embeddedValue.uploadId());
@@ -231,6 +269,7 @@ class StreamedValuesTest {
             return;
         }
         unattachedIds.removeAll(putIds);
+        retainedIds.removeAll(putIds);
         for (Mutation mutation : mutations) {
             if (mutation.hasPut()) {
                 expectedRows.put(mutation.getPut().getKey(), mutation.getPut().getValue());
@@ -316,7 +355,8 @@ class StreamedValuesTest {
     private void convertToFormat6(List<Mutation> mutations) {
         Effects.Builder effects = Effects.newBuilder()
                 .addMutations(RowSpace.VALUE_REFERENCES.createRangeDelete(KeyRanges.ALL_KEYS))
-                .addMutations(RowSpace.VALUE_USAGES.createRangeDelete(KeyRanges.ALL_KEYS));
+                .addMutations(RowSpace.VALUE_USAGES.createRangeDelete(KeyRanges.ALL_KEYS))
+                .addMutations(RowSpace.getUserSpace(group.state).createRangeDelete(StreamedValue.RETENTION_KEYS));
         mutations.forEach(mutation ->
                 effects.addMutations(RowSpace.getUserSpace(group.state).encodeMutation(mutation)));
         group.applyEvaluation(new Evaluation.Append(
@@ -347,7 +387,7 @@ class StreamedValuesTest {
     }
 
     private Set<TransactionId> listExpectedIds() {
-        Set<TransactionId> uploadIds = new HashSet<>(unattachedIds);
+        Set<TransactionId> uploadIds = new HashSet<>(Sets.union(unattachedIds, retainedIds));
         uploadIds.addAll(collectIds(List.copyOf(expectedRows.values())));
         return uploadIds;
     }

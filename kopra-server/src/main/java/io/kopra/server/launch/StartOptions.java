@@ -15,15 +15,17 @@ public final class StartOptions {
 
     /** Prints the options of one member, one per line, for the launcher. The argument is the configuration file. */
     public static void main(String[] arguments) {
+        int processorCount = Runtime.getRuntime().availableProcessors();
         int memberCount;
         try {
-            memberCount = chooseMemberCount(NodeConfig.loadFile(Path.of(arguments[0])));
+            memberCount = NodeMembers.chooseMemberCount(
+                    NodeConfig.loadFile(Path.of(arguments[0])), processorCount, NodeJvm.getMachineMemoryBytes());
         } catch (IOException | ConfigException _) {
             memberCount = 1; // The command reports the error, in the requested format.
         }
         NodeJvm.createDedicatedOptions(memberCount).forEach(System.out::println);
-        System.out.println(
-                "-D" + PROCESSOR_COUNT_PROPERTY + "=" + Runtime.getRuntime().availableProcessors());
+        // A JVM that is sized for the whole machine must not choose several members.
+        System.out.println("-D" + PROCESSOR_COUNT_PROPERTY + "=" + (memberCount == 1 ? 1 : processorCount));
     }
 
     public static int chooseMemberCount(NodeConfig config) throws IOException {

@@ -1,5 +1,6 @@
 package io.kopra.storage;
 
+import java.util.concurrent.ThreadLocalRandom;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +28,10 @@ final class BallastFile {
             return;
         }
         try {
-            Files.write(file, new byte[SIZE_BYTES]);
+            // Zeros would take no space on a compressing file system.
+            byte[] content = new byte[SIZE_BYTES];
+            ThreadLocalRandom.current().nextBytes(content);
+            Files.write(file, content);
         } catch (IOException e) {
             // The disk may have filled meanwhile. The node works without the file, and the next call tries again.
             Files.deleteIfExists(file);

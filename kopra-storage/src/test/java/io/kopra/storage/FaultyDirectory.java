@@ -24,6 +24,7 @@ public final class FaultyDirectory implements WalDirectory {
     private boolean failsNextSync;
     private boolean ignoresSyncs;
     private boolean isFull;
+    private boolean failsOverwrites;
     private final AtomicLong readCount = new AtomicLong();
     private final AtomicLong batchCount = new AtomicLong();
     private long capacityBytes = Long.MAX_VALUE;
@@ -57,6 +58,11 @@ public final class FaultyDirectory implements WalDirectory {
 
     public synchronized void setFull(boolean isFull) {
         this.isFull = isFull;
+    }
+
+    /** Makes each overwrite change its blocks and then report a full disk, as a copy-on-write file system may. */
+    public synchronized void setFailsOverwrites(boolean failsOverwrites) {
+        this.failsOverwrites = failsOverwrites;
     }
 
     public synchronized void setCapacityBytes(long capacityBytes) {
@@ -157,6 +163,9 @@ public final class FaultyDirectory implements WalDirectory {
                 }
                 source.get(content, (int) offset, source.remaining());
                 unsyncedBlocks.set((int) offset / BLOCK_BYTES, endOffset / BLOCK_BYTES);
+                if (failsOverwrites) {
+                    throw new DiskFullException("Injected full disk");
+                }
             }
         }
 

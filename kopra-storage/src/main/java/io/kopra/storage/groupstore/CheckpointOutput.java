@@ -12,8 +12,10 @@ import java.util.function.Function;
  * Where the threads of one checkpoint write.
  *
  * @param foldsEagerly whether to fold each changed group that has tombstones or pointers, to free the rows that they hide
+ * @param convertsLeaves whether large values may leave the leaves that contain them, which takes more space
  */
-record CheckpointOutput(Map<Kind, SegmentWriter> writers, Victims victims, boolean foldsEagerly) {
+record CheckpointOutput(
+        Map<Kind, SegmentWriter> writers, Victims victims, boolean foldsEagerly, boolean convertsLeaves) {
     /** The records of one kind become garbage at a similar age, so their segments are cheap to clean. */
     enum Kind {
         DELTAS,
@@ -27,9 +29,9 @@ record CheckpointOutput(Map<Kind, SegmentWriter> writers, Victims victims, boole
     }
 
     static CheckpointOutput createOutput(
-            Function<Kind, SegmentWriter> writerFactory, Victims victims, boolean foldsEagerly) {
+            Function<Kind, SegmentWriter> writerFactory, Victims victims, boolean foldsEagerly, boolean convertsLeaves) {
         return new CheckpointOutput(
-                new EnumMap<>(Maps.toMap(List.of(Kind.values()), writerFactory::apply)), victims, foldsEagerly);
+                new EnumMap<>(Maps.toMap(List.of(Kind.values()), writerFactory::apply)), victims, foldsEagerly, convertsLeaves);
     }
 
     SegmentWriter getWriter(Kind kind) {

@@ -148,7 +148,8 @@ final class Checkpointer {
                             number,
                             creationMillis),
                     new Victims(victims, maxPointerPageBytes),
-                    plan.foldsEagerly());
+                    plan.foldsEagerly(),
+                    spaceBudget.hasSpaceForConversion());
             ErasureSweep.Step sweepStep = plan.sweepBytes() == 0 ? null : sweep.startStep(plan.sweepBytes());
 
             CheckpointWriter writer = new CheckpointWriter(

@@ -209,6 +209,7 @@ public final class GroupStore implements OrderedStore, Closeable {
         try {
             runExclusively(() -> {
                 hasRunMaintenance = true;
+                spaceBudget.setDiskFull(isDiskFull);
                 segments.deleteOrphans();
                 checkpointer.completeCheckpoints();
                 writeDueCheckpoint(isDiskFull, () -> {

@@ -23,11 +23,22 @@ final class SpaceBudget {
     private final GroupStoreSettings settings;
     private final SegmentSet segments;
     private final LongSupplier freeBytes;
+    private volatile boolean isDiskFull;
 
     SpaceBudget(GroupStoreSettings settings, SegmentSet segments, LongSupplier freeBytes) {
         this.settings = settings;
         this.segments = segments;
         this.freeBytes = freeBytes;
+    }
+
+    void setDiskFull(boolean value) {
+        isDiskFull = value;
+    }
+
+    /** Returns whether the free space is well above what the conversion of all leaves could add. */
+    boolean hasSpaceForConversion() {
+        return !isDiskFull
+                && freeBytes.getAsLong() > 2 * segments.getFileBytes() / ValueWriter.MIN_LEAF_BYTES_PER_ADDED_BYTE;
     }
 
     /** Returns whether {@code memtable} should take no more writes, whatever its size. */

@@ -23,6 +23,7 @@ final class TreeBuilder {
     private final List<PageBuilder> levels = new ArrayList<>();
 
     private boolean writesSmallLeaves;
+    private boolean convertsLeaf;
 
     TreeBuilder(PageReader reader, PageWriter writer, int pageBytes) {
         this.reader = reader;
@@ -58,10 +59,15 @@ final class TreeBuilder {
         addRow(copiedRow);
     }
 
-    /** Also separates the large values of a legacy leaf. */
+    /** Must precede {@link #addRows} of each leaf. */
+    void startLeaf(PageRef ref, Page leaf) {
+        convertsLeaf = writer.values.shouldConvertLeaf(ref, leaf);
+    }
+
+    /** Also separates the large values that a leaf has from a legacy one, unless that takes too much space. */
     void addRows(Page leaf, int startIndex, int endIndex) throws IOException {
         int runStart = startIndex;
-        for (int index = startIndex; index < endIndex; index++) {
+        for (int index = startIndex; convertsLeaf && index < endIndex; index++) {
             if (writer.values.separatesValue(0, leaf.getInlineBytes(index))) {
                 getLevel(0).addEntries(leaf, runStart, index);
                 leaf.loadRow(index, copiedRow);
@@ -135,6 +141,7 @@ final class TreeBuilder {
         if (wouldMergePage(subtree)) {
             try (Page page = reader.readPage(subtree, Access.UNCACHED)) {
                 if (level == 0) {
+                    startLeaf(subtree, page);
                     addRows(page, 0, page.getEntryCount());
                 } else {
                     pending.addEntries(page, 0, page.getEntryCount());

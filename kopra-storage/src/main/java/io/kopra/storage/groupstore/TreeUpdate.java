@@ -92,7 +92,7 @@ final class TreeUpdate {
         boolean mustMove = isSwept || rewrittenAddresses.contains(subtree.address());
         if ((range != null && (end == null || Arrays.compareUnsigned(range.start(), end) < 0))
                 || (subtree.level() > 0 && (mustMove || !canShareLevel(subtree.level())))
-                || (isSwept && subtree.hasFlag(PageRef.IS_LEGACY))
+                || (isSwept && subtree.hasFlag(PageRef.IS_LEGACY) && writer.values.convertsLeaves())
                 || (changes.isBelow(end) && (mustMove || !tryRetainChanges(subtree, end)))) {
             rewritePage(subtree, end, mustMove);
         } else if (mustMove && !builder.wouldMergePage(subtree)) {
@@ -123,6 +123,7 @@ final class TreeUpdate {
                 if (!mustMove && builder.isOversizedLeaf(ref) && tryShareLeaf(ref, page.copyKey(0), end)) {
                     return;
                 }
+                builder.startLeaf(ref, page);
                 mergeLeaf(page, end);
             } else {
                 updateChildren(ref, page, end);

@@ -1,5 +1,6 @@
 package io.kopra.storage.groupstore;
 
+import java.util.Arrays;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,6 +16,9 @@ final class ValueWriter {
     /** {@code index} is that of the entry in its page. */
     @SuppressWarnings("ArrayRecordComponent") // Moves are never compared.
     record Move(int index, byte[] key, PageRef value) {}
+
+    /** A leaf keeps its values if their separate compression would add more than this part of its stored size. */
+    static final int MIN_LEAF_BYTES_PER_ADDED_BYTE = 8;
 
     private final PageReader reader;
     private final PageWriter pages;
@@ -47,6 +51,36 @@ final class ValueWriter {
     boolean separatesValue(int keyBytes, int valueBytes) {
         return settings.separatesValue(keyBytes, valueBytes)
                 && !pages.getGroup().isShardLog();
+    }
+
+    boolean convertsLeaves() {
+        return output.convertsLeaves();
+    }
+
+    /** Returns whether to move the large values out of {@code leaf}. Similar values compress far better together. */
+    boolean shouldConvertLeaf(PageRef ref, Page leaf) {
+        if (!convertsLeaves()) {
+            return false;
+        }
+        int totalBytes = 0;
+        int valueCount = 0;
+        long separateBytes = 0;
+        for (int index = 0; index < leaf.getEntryCount(); index++) {
+            int valueBytes = leaf.getInlineBytes(index);
+            if (separatesValue(0, valueBytes)) {
+                if (content.length < ref.pageBytes()) {
+                    content = new byte[ref.pageBytes()];
+                }
+                leaf.getBuffer().get(leaf.getValueOffset(index), content, totalBytes, valueBytes);
+                byte[] value = Arrays.copyOfRange(content, totalBytes, totalBytes + valueBytes);
+                separateBytes += codec.encodeRecord(value, valueBytes).limit();
+                totalBytes += valueBytes;
+                valueCount++;
+            }
+        }
+        return valueCount < 2
+                || separateBytes - codec.encodeRecord(content, totalBytes).limit()
+                        <= ref.storedBytes() / MIN_LEAF_BYTES_PER_ADDED_BYTE;
     }
 
     /** Adds {@code row} to {@code page}, and writes its value elsewhere if that is large. */

@@ -158,7 +158,7 @@ public final class LocalWalDirectory implements WalDirectory {
                     channel.write(source, endOffset - source.remaining());
                 }
             } catch (IOException e) {
-                throw endOffset > channel.size() ? classifyAllocationFailure(e) : e;
+                throw classifyAllocationFailure(e);
             }
         }
 

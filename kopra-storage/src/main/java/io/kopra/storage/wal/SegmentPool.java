@@ -151,7 +151,7 @@ final class SegmentPool implements Closeable {
         return Math.clamp(computeLiveBytes(), settings.minSegmentBytes(), settings.maxSegmentBytes());
     }
 
-    /** Writes every block, so that later syncs change no file metadata and cannot run out of space. */
+    /** Writes every block, so that later writes need neither space nor metadata, unless the file system copies on write. */
     private Segment createSegment(long sizeBytes) throws IOException {
         String name = Segment.formatName(allocateFileNumber());
         Segment segment = new Segment(name, directory.openFile(name), sizeBytes);

@@ -19,7 +19,8 @@ public interface WalFile extends Closeable {
     /**
      * Writes the remaining bytes of {@code source}, and extends the file if necessary.
      *
-     * @throws io.kopra.storage.DiskFullException if there is no space to extend the file
+     * @throws io.kopra.storage.DiskFullException if there is no space, which a copy-on-write file system also needs
+     *     for an overwrite; the blocks are then undefined
      */
     void writeBlocks(long offset, ByteBuffer source) throws IOException;
 

@@ -28,10 +28,14 @@ public final class WriteAheadLog implements Closeable {
     private final long logId;
     private final BlockBuffer buffer = new BlockBuffer();
 
-    /** Null before recovery, and from the start of a write to the end of its sync: a failure of either is final. */
+    /** Null before recovery, and from the start of a write to the end of its sync: only a full disk ends either without a final failure. */
     private @Nullable LogEnd syncedEnd;
 
     private @Nullable UnsyncedFrame unsyncedFrame;
+
+    /** A write at {@link #syncedEnd} has found no space, and may have left any part of its frame. */
+    private boolean hasTornFrame;
+
     private volatile long writtenBytes;
 
     private record UnsyncedFrame(Segment segment, LogEnd start, FrameHeader header) {}
@@ -70,12 +74,10 @@ public final class WriteAheadLog implements Closeable {
      */
     public void sealLog() throws IOException {
         try {
-            appendBatches(List.of());
+            writeFrame(List.of());
         } catch (DiskFullException e) {
-            if (syncedEnd == null) {
-                throw e;
-            }
-            return; // The last segment has no free block, so it has no torn header either.
+            // The last segment has no free block, and so no torn header, or else the next append seals it first.
+            return;
         }
         syncBatches();
     }
@@ -83,9 +85,17 @@ public final class WriteAheadLog implements Closeable {
     /**
      * Writes {@code batches} as one frame. {@link #syncBatches} must follow before the next call.
      *
-     * @throws DiskFullException if a new segment is necessary and there is no space for it
+     * @throws DiskFullException if there is no space for a new segment or, on a copy-on-write file system, for the frame
      */
     public void appendBatches(List<StorageBatch> batches) throws IOException {
+        if (hasTornFrame) {
+            writeFrame(List.of());
+            syncBatches();
+        }
+        writeFrame(batches);
+    }
+
+    private void writeFrame(List<StorageBatch> batches) throws IOException {
         LogEnd start = syncedEnd;
         if (start == null) {
             throw new InvariantViolationError(
@@ -97,7 +107,7 @@ public final class WriteAheadLog implements Closeable {
         if (segment == null || start.offset() + frameBytes > segment.sizeBytes()) {
             segment = pool.takeSpare(frameBytes);
             start = start.moveToSegment(segment);
-        } else {
+        } else if (!hasTornFrame) {
             Segment replacement = pool.pollReplacement(segment, frameBytes);
             if (replacement != null) {
                 segment = replacement;
@@ -117,7 +127,12 @@ public final class WriteAheadLog implements Closeable {
             header.encodeHeader(frame, logId);
             segment.file().writeBlocksForSync(start.offset(), frame.rewind());
             unsyncedFrame = new UnsyncedFrame(segment, start, header);
+        } catch (DiskFullException e) {
+            syncedEnd = start;
+            hasTornFrame = true;
+            throw e;
         }
+        hasTornFrame = false;
         writtenBytes = getWrittenBytes() + frameBytes;
     }
 

@@ -30,7 +30,7 @@ final class StoredPages {
         batch = fixture.index.startBatch();
         writer = new PageWriter(
                 reader,
-                CheckpointOutput.createOutput(_ -> segmentWriter, new Victims(List.of(), 0), false),
+                CheckpointOutput.createOutput(_ -> segmentWriter, new Victims(List.of(), 0), false, true),
                 fixture.settings);
         writer.startGroup(group, false, GroupRoot.EMPTY, null);
     }

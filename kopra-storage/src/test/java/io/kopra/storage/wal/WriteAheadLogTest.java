@@ -120,6 +120,31 @@ class WriteAheadLogTest {
         assertThatThrownBy(() -> writeBatches(1, 1)).isInstanceOf(InvariantViolationError.class);
     }
 
+    /** The repeated append has more batches, so its frame may belong in another segment than the failed one. */
+    @Test
+    void repeatsAFrameWhoseOverwriteFoundNoSpace() throws IOException {
+        for (int syncedCount = 0; syncedCount < 8; syncedCount++) {
+            createLog();
+            writeBatches(1, syncedCount);
+            log.prepareSegment();
+            long sequence = syncedCount + 1;
+            directory.setFailsOverwrites(true);
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThatThrownBy(() -> writeBatches(sequence, sequence)).isInstanceOf(DiskFullException.class);
+            }
+
+            directory.setFailsOverwrites(false);
+            log.appendBatches(List.of(
+                    TestBatches.createBatch(sequence, VALUE_BYTES, 1),
+                    TestBatches.createBatch(sequence + 1, VALUE_BYTES, 1)));
+            log.syncBatches();
+
+            directory.setFailsOverwrites(true);
+            assertThat(recoverLog(1)).isEqualTo(sequence + 1);
+            assertThat(recoveredBatches).isEqualTo(createRecords(1, sequence + 1));
+        }
+    }
+
     @Test
     void restartsOnFullDiskAndResumesWhenThereIsSpace() throws IOException {
         writeBatches(1, 7);

@@ -1,18 +1,18 @@
 package io.kopra.api;
 
-import io.kopra.api.proto.QueueMessage;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ConditionalWrite;
+import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Timer;
 import io.kopra.api.proto.TimerChange;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.kopra.client;
 
-import io.kopra.api.proto.CommitRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
 import io.kopra.api.TimerChanges;
 import io.kopra.api.TransactionId;
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.GetShardMapRequest;

@@ -1,14 +1,12 @@
 package io.kopra.mail;
 
-import io.kopra.mail.proto.Mail;
-import io.kopra.api.Limits;
-import com.google.common.collect.Lists;
-import java.util.List;
 import static io.kopra.mail.AccountKeys.createScheduledMailKey;
 import static io.kopra.mail.Values.parseValue;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
+import io.kopra.api.Limits;
 import io.kopra.api.ProcedureRefusedException;
 import io.kopra.api.RequestValidator;
 import io.kopra.api.Transaction;
@@ -17,8 +15,10 @@ import io.kopra.mail.proto.Change;
 import io.kopra.mail.proto.Change.Kind;
 import io.kopra.mail.proto.DeleteRequest;
 import io.kopra.mail.proto.DueItem;
+import io.kopra.mail.proto.Mail;
 import io.kopra.mail.proto.ScheduledMail;
 import io.kopra.mail.proto.SendRequest;
+import java.util.List;
 
 /**
  * Send-later. A scheduled mail waits in a row, and a timer with the same key sends it. The row decides: a call that is

@@ -1,9 +1,9 @@
 package io.kopra.storage;
 
-import java.util.concurrent.ThreadLocalRandom;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Holds disk space for the few small files that opening the store writes, in case another program takes the rest. */
 final class BallastFile {

@@ -1,13 +1,6 @@
 package io.kopra.backup.storage;
 
-import org.junit.jupiter.params.provider.MethodSource;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.io.UncheckedIOException;
-import java.io.InputStreamReader;
-import java.io.BufferedReader;
-import java.net.InetAddress;
-import java.net.Socket;
-import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,7 +10,13 @@ import io.kopra.api.proto.RepositoryLocation;
 import io.kopra.api.proto.S3Location;
 import io.kopra.backup.storage.MockS3Server.Reply;
 import io.kopra.backup.task.RepositorySession;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -33,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The timeout is below that of {@link RetryPolicy#DEFAULT}. */
 @Timeout(100)
@@ -92,8 +92,8 @@ class S3StoreTest {
         store.putObject("a/deleted", CONTENT);
         store.deleteObject("a/deleted");
         AtomicInteger listingCount = new AtomicInteger();
-        server.interceptor = exchange ->
-                exchange.getRequestMethod().equals("GET") && listingCount.incrementAndGet() % 2 == 1
+        server.interceptor =
+                exchange -> exchange.getRequestMethod().equals("GET") && listingCount.incrementAndGet() % 2 == 1
                         ? incompletePage
                         : null;
         server.omitsDeleteMarkers = true;

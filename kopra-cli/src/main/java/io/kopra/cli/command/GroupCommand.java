@@ -1,7 +1,7 @@
 package io.kopra.cli.command;
 
-import io.kopra.api.StreamedValue;
 import io.kopra.api.Mutations;
+import io.kopra.api.StreamedValue;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
 import java.util.List;
@@ -29,7 +29,8 @@ public final class GroupCommand {
 
     @Command(
             name = "release-values",
-            description = "Delete the streamed values from release 0.5.0 or earlier that no row has as its whole value.")
+            description =
+                    "Delete the streamed values from release 0.5.0 or earlier that no row has as its whole value.")
     static final class ReleaseValues extends WriteCommand {
         @Override
         void setAction(CommitRequest.Builder commit) {

@@ -1,10 +1,10 @@
 package io.kopra.core.transaction;
 
-import io.kopra.api.proto.QueueMessage;
 import com.google.common.base.CharMatcher;
 import io.kopra.api.KopraException;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.QueueMessage;
 import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.Call;
 

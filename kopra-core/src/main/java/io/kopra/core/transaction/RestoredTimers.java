@@ -1,6 +1,5 @@
 package io.kopra.core.transaction;
 
-import io.kopra.core.proto.Authority;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.KopraException;
@@ -9,6 +8,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
+import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.StoredTimer;
 import java.util.HashSet;

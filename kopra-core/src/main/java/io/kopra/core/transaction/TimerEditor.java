@@ -114,7 +114,8 @@ final class TimerEditor {
                 entry.getState().hasTimers() || !buffer.isEmpty() ? layout.readStoredTimer(timerKey, rows) : null;
         if (change.hasResume()) {
             if (previous != null && previous.getIsSuspended()) {
-                // Release 0.6.0 has stored the authority of any client's chunk, so the caller's own also limits the timer.
+                // Release 0.6.0 has stored the authority of any client's chunk, so the caller's own also limits the
+                // timer.
                 Authority sharedAuthority =
                         Authorities.intersectAuthorities(authority, previous.getAuthority(), groupId);
                 entry.reserveBytes(previous.getSerializedSize());

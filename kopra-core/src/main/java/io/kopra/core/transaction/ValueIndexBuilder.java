@@ -1,9 +1,9 @@
 package io.kopra.core.transaction;
 
-import io.kopra.api.Mutations;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Limits;
+import io.kopra.api.Mutations;
 import io.kopra.api.StreamedValue;
 import io.kopra.api.TransactionId;
 import io.kopra.api.UploadKeys;

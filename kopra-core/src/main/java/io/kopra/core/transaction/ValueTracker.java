@@ -1,13 +1,12 @@
 package io.kopra.core.transaction;
 
-import io.kopra.api.proto.Scan;
-import io.kopra.api.RowIterator;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
+import io.kopra.api.RowIterator;
 import io.kopra.api.StreamedValue;
 import io.kopra.api.TransactionId;
 import io.kopra.api.UploadKeys;
@@ -15,6 +14,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Row;
+import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.proto.ValueIndexPhase;
 import io.kopra.core.proto.ValueUsage;

@@ -1,6 +1,5 @@
 package io.kopra.core.transaction;
 
-import io.kopra.api.StreamedValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -8,6 +7,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.kopra.api.KopraException;
 import io.kopra.api.RequestValidator;
+import io.kopra.api.StreamedValue;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.BackupState;
 import io.kopra.api.proto.CommitRequest;
@@ -46,7 +46,8 @@ class ArbitraryCommitsTest {
                 Call call = drawCall();
                 if (isValid(call)) {
                     boolean isApplied = !group.submitCall(call).hasError();
-                    restoredChunkCount += isApplied && call.getRequest().getCommit().hasRestoreChunk() ? 1 : 0;
+                    restoredChunkCount +=
+                            isApplied && call.getRequest().getCommit().hasRestoreChunk() ? 1 : 0;
                     runLaterWork(group);
                 }
             }

@@ -1,11 +1,11 @@
 package io.kopra.core.transaction;
 
-import com.google.common.collect.Sets;
 import static io.kopra.core.transaction.TestCalls.createCall;
 import static io.kopra.core.transaction.TestCalls.createCommit;
 import static io.kopra.core.transaction.TestCalls.encodeText;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.KeyRanges;
@@ -187,7 +187,9 @@ class StreamedValuesTest {
         StreamedValue encodedValue = createValue();
         StreamedValue referencedValue = createValue();
         convertToFormat6(List.of(
-                createChunkPut(encodedValue), createChunkPut(referencedValue), createReferencePut("a", referencedValue)));
+                createChunkPut(encodedValue),
+                createChunkPut(referencedValue),
+                createReferencePut("a", referencedValue)));
 
         assertSuccess(group.restoreBackup(group.createBackup().clearTransactionRows()));
         finishIndex();
@@ -216,8 +218,8 @@ class StreamedValuesTest {
     void keepsAValueOfFormat6WhoseReferenceIsInsideAnotherValue() {
         StreamedValue embeddedValue = createValue();
         ByteString record = CHUNK.concat(embeddedValue.encodeReference()).concat(StreamedValue.KEY_PREFIX.bytes());
-        convertToFormat6(List.of(
-                createChunkPut(embeddedValue), Mutations.createPut(ByteString.copyFromUtf8("record"), record)));
+        convertToFormat6(
+                List.of(createChunkPut(embeddedValue), Mutations.createPut(ByteString.copyFromUtf8("record"), record)));
 
         finishIndex();
         assertThat(listStoredIds()).containsExactly(embeddedValue.uploadId());

@@ -1,6 +1,5 @@
 package io.kopra.core.transaction;
 
-import io.kopra.core.proto.Authority;
 import static io.kopra.core.transaction.TestCalls.GROUP_ID;
 import static io.kopra.core.transaction.TestCalls.createCall;
 import static io.kopra.core.transaction.TestCalls.createCommit;
@@ -25,6 +24,7 @@ import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.TimerChange;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.OutboxMessage;

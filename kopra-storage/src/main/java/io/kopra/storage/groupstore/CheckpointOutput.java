@@ -29,9 +29,15 @@ record CheckpointOutput(
     }
 
     static CheckpointOutput createOutput(
-            Function<Kind, SegmentWriter> writerFactory, Victims victims, boolean foldsEagerly, boolean convertsLeaves) {
+            Function<Kind, SegmentWriter> writerFactory,
+            Victims victims,
+            boolean foldsEagerly,
+            boolean convertsLeaves) {
         return new CheckpointOutput(
-                new EnumMap<>(Maps.toMap(List.of(Kind.values()), writerFactory::apply)), victims, foldsEagerly, convertsLeaves);
+                new EnumMap<>(Maps.toMap(List.of(Kind.values()), writerFactory::apply)),
+                victims,
+                foldsEagerly,
+                convertsLeaves);
     }
 
     SegmentWriter getWriter(Kind kind) {

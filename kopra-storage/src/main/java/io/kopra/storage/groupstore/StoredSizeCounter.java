@@ -28,7 +28,9 @@ public final class StoredSizeCounter {
         segmentWriter = new SegmentWriter(
                 segments, BlockBuffer.allocateBlocks(WalFile.BLOCK_BYTES), SETTINGS.segmentBytes(), 1, 0);
         pageWriter = new PageWriter(
-                reader, CheckpointOutput.createOutput(_ -> segmentWriter, new Victims(List.of(), 0), false, true), SETTINGS);
+                reader,
+                CheckpointOutput.createOutput(_ -> segmentWriter, new Victims(List.of(), 0), false, true),
+                SETTINGS);
         builder = new TreeBuilder(reader, pageWriter, SETTINGS.pageBytes());
     }
 

@@ -1,9 +1,9 @@
 package io.kopra.storage.groupstore;
 
-import java.util.Arrays;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;

@@ -3,8 +3,6 @@ package io.kopra.storage.groupstore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.kopra.core.environment.ReadMode;
-import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.replica.StoreKeys;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DescriptorProtos.FileOptions;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Writes;
 import io.kopra.api.table.IndexEntry;
@@ -45,6 +46,23 @@ class TableTest {
     private final MapReader group = new MapReader();
     private final MapReader indexGroups = new MapReader();
     private long resetToken;
+
+    @Test
+    void primaryKeyThatIsNotUnicodeIsRefused() throws Exception {
+        Order cutName = Order.newBuilder().setShop("Ann\uD83D").build();
+        // The string fields of a proto2 message keep any bytes.
+        Table<FileOptions> proto2Table = Table.createBuilder("options", FileOptions.getDefaultInstance())
+                .setPrimaryKey("java_package")
+                .build();
+        FileOptions latin1Name = FileOptions.newBuilder()
+                .setJavaPackageBytes(ByteString.copyFrom("Müller", "ISO-8859-1"))
+                .build();
+
+        assertThatThrownBy(() -> runTransaction(transaction -> PLAIN.putRow(transaction, cutName)))
+                .hasMessageContaining("unpaired surrogate");
+        assertThatThrownBy(() -> runTransaction(transaction -> proto2Table.putRow(transaction, latin1Name)))
+                .hasMessageContaining("java_package is not valid UTF-8");
+    }
 
     /** Writers with and without the indexes alternate, while the indexes are built and dropped. */
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.kopra.client;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,7 +29,7 @@ final class RerunPermits {
         return groups.containsKey(groupId);
     }
 
-    /** Waits for a permit. Returns false if {@code deadline} passes or the thread is interrupted first. */
+    /** Waits for a permit. Returns false if {@code deadline} passes first. */
     boolean acquirePermit(String groupId, Deadline deadline) {
         Waiter waiter = new Waiter(deadline, new CountDownLatch(1));
         Group group;
@@ -40,12 +41,9 @@ final class RerunPermits {
             }
             group.waiters.addElement(waiter);
         }
-        try {
-            if (waiter.granted().await(deadline.getRemainingNanos(System.nanoTime()), TimeUnit.NANOSECONDS)) {
-                return true;
-            }
-        } catch (InterruptedException exception) {
-            Thread.currentThread().interrupt();
+        if (Uninterruptibles.awaitUninterruptibly(
+                waiter.granted(), deadline.getRemainingNanos(System.nanoTime()), TimeUnit.NANOSECONDS)) {
+            return true;
         }
         synchronized (this) {
             return !group.waiters.removeElement(waiter);

@@ -1,5 +1,6 @@
 package io.kopra.client;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import io.kopra.api.BufferedTransaction;
 import io.kopra.api.KopraException;
@@ -17,7 +18,7 @@ import io.kopra.client.CommitOutcome.Committed;
 import io.kopra.client.CommitOutcome.Refused;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,8 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
                 if (canRerun(result, deadline)) {
                     // The permit is held meanwhile, so the backoff limits the reruns of the whole client.
                     long delayNanos = Backoff.computeDelayNanos(backoffCount, ThreadLocalRandom.current());
-                    LockSupport.parkNanos(Math.min(delayNanos, deadline.getRemainingNanos(System.nanoTime())));
+                    Uninterruptibles.sleepUninterruptibly(
+                            Math.min(delayNanos, deadline.getRemainingNanos(System.nanoTime())), TimeUnit.NANOSECONDS);
                 }
             } finally {
                 permits.releasePermit(groupId);
@@ -62,8 +64,7 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
     private static boolean canRerun(TransactionResult<?> result, Deadline deadline) {
         return result.outcome() instanceof Refused refused
                 && refused.error().getCode() == ErrorCode.STALE_POSITION
-                && !deadline.isExpired(System.nanoTime())
-                && !Thread.currentThread().isInterrupted();
+                && !deadline.isExpired(System.nanoTime());
     }
 
     <T extends @Nullable Object> T runReadOnly(

@@ -70,6 +70,20 @@ class TransactionTest extends FakeClusterFixture {
     }
 
     @Test
+    void rerunsOnAnInterruptedThread() {
+        CommitOutcome outcome = client.runTransaction(GROUP, TIMEOUT, transaction -> {
+            transaction.addLong(KEY, 1);
+            if (runCount.incrementAndGet() == 1) {
+                group.advancePosition();
+                Thread.currentThread().interrupt();
+            }
+        });
+
+        assertThat(Thread.interrupted()).isTrue();
+        assertThat(outcome).isInstanceOf(CommitOutcome.Committed.class);
+    }
+
+    @Test
     void requestsATurnAfterStaleReadsEvenIfTheFunctionCatchesThem() {
         client.runTransaction(GROUP, TIMEOUT, transaction -> {
                     transaction.addLong(KEY, 1);

@@ -1,8 +1,13 @@
 package io.kopra.api.table;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Field.Kind;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
 import io.kopra.api.proto.KeyField;
@@ -31,6 +36,27 @@ final class EncodedRows {
             throw createParseException(row, exception);
         }
         return values;
+    }
+
+    /**
+     * Returns the text of {@code field}, which is present and not repeated, as {@code row} has it. The encoder replaces an unpaired
+     * surrogate, and the decoder invalid UTF-8, so either would give distinct rows one key.
+     */
+    static String readExactText(Message row, ByteString encodedRow, KeyField field) {
+        KeyField bytesField = field.toBuilder().setType(Kind.TYPE_BYTES).build();
+        Object value = row;
+        String fieldName = "";
+        for (KeyField.Step step : field.getPathList()) {
+            Message message = (Message) value;
+            FieldDescriptor descriptor = message.getDescriptorForType().findFieldByNumber(step.getFieldNumber());
+            fieldName = descriptor.getFullName();
+            value = message.getField(descriptor);
+        }
+        checkArgument(
+                ((ByteString) extractValues(encodedRow, bytesField).get(0)).isValidUtf8(),
+                "The key field %s is not valid UTF-8",
+                fieldName);
+        return (String) value;
     }
 
     /** Returns an encoded row that has only the fields with {@code fieldNumbers}. */

@@ -90,7 +90,7 @@ public final class Table<R extends Message> {
     /** Inserts or replaces the row, with its entries in all of the group's indexes. It may throw {@link #DUPLICATE_KEY}. */
     public void putRow(Transaction transaction, R row) {
         ByteString value = row.toByteString();
-        writeRows(transaction, Collections.singletonMap(computeRowKey(value), value));
+        writeRows(transaction, Collections.singletonMap(computeRowKey(row, value), value));
     }
 
     /** Like {@link #putRow} for each row, with one read for all. After an exception, some of the rows may be written. */
@@ -98,7 +98,7 @@ public final class Table<R extends Message> {
         Map<Key, @Nullable ByteString> values = new LinkedHashMap<>();
         for (R row : rows) {
             ByteString value = row.toByteString();
-            values.put(computeRowKey(value), value);
+            values.put(computeRowKey(row, value), value);
         }
         writeRows(transaction, values);
     }
@@ -177,7 +177,7 @@ public final class Table<R extends Message> {
     }
 
     public Key createRowKey(R row) {
-        return computeRowKey(row.toByteString());
+        return computeRowKey(row, row.toByteString());
     }
 
     /** Returns the scan of the first page, for a request with several queries, or a watch. */
@@ -245,12 +245,14 @@ public final class Table<R extends Message> {
         }
     }
 
-    private Key computeRowKey(ByteString row) {
+    private Key computeRowKey(R row, ByteString encodedRow) {
         Object[] elements = new Object[primaryKey.size()];
         for (int index = 0; index < elements.length; index++) {
-            List<Object> values = EncodedRows.extractValues(row, primaryKey.get(index));
+            List<Object> values = EncodedRows.extractValues(encodedRow, primaryKey.get(index));
             checkArgument(!values.isEmpty(), "The row lacks field %s of the primary key of table '%s'", index, name);
-            elements[index] = values.get(0);
+            elements[index] = values.get(0) instanceof String
+                    ? EncodedRows.readExactText(row, encodedRow, primaryKey.get(index))
+                    : values.get(0);
         }
         return keyPrefix.appendElements(elements);
     }

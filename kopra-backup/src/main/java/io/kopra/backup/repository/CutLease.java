@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An object that a command writes before it starts a cut, and rewrites while it runs. It tells the next command that
- * the cut belongs to this repository, and whether its command has stopped. No backup's integrity depends on it.
+ * the cut belongs to this repository, and whether its command has stopped. No backup's integrity depends on it. {@link
+ * RestoreLeases} uses it too.
  */
 public final class CutLease implements AutoCloseable {
     /** A command whose lease is unchanged for this long has stopped. */
@@ -55,6 +56,16 @@ public final class CutLease implements AutoCloseable {
      */
     public static boolean waitUntilStopped(
             Repository repository, long runId, Duration timeout, Consumer<String> progressPrinter) {
+        return waitUntilStopped(
+                repository,
+                runId,
+                timeout,
+                progressPrinter,
+                "Another backup is running; wait until it ends, or run `kopra backup cancel`");
+    }
+
+    static boolean waitUntilStopped(
+            Repository repository, long runId, Duration timeout, Consumer<String> progressPrinter, String refusal) {
         byte[] initial = repository.store().readObject(formatName(runId));
         byte[] current = initial;
         for (int pollCount = 0; pollCount < RENEWALS_PER_TIMEOUT && isHeld(current); pollCount++) {
@@ -65,9 +76,7 @@ public final class CutLease implements AutoCloseable {
             ConcurrentTasks.sleepFor(timeout.dividedBy(RENEWALS_PER_TIMEOUT));
             current = repository.store().readObject(formatName(runId));
             if (isHeld(current) && !Arrays.equals(current, initial)) {
-                throw new BackupException(
-                        "INVALID_REQUEST",
-                        "Another backup is running; wait until it ends, or run `kopra backup cancel`");
+                throw new BackupException("INVALID_REQUEST", refusal);
             }
         }
         return current != null;
@@ -89,6 +98,12 @@ public final class CutLease implements AutoCloseable {
                 }
             }
         });
+    }
+
+    void deleteLease() {
+        stopRenewing();
+        isDeleted = true;
+        runIgnoringFailure(() -> repository.store().deleteObject(formatName(runId)));
     }
 
     /** Lets the next command end the cut without waiting for the timeout. */
@@ -121,7 +136,7 @@ public final class CutLease implements AutoCloseable {
         }
     }
 
-    private static String formatName(long runId) {
+    static String formatName(long runId) {
         return Repository.formatNumberedName(LEASES, runId);
     }
 }

@@ -43,7 +43,7 @@ public record RetentionPolicy(int dailyCount, int weeklyCount) {
         }
     }
 
-    /** Omits other clusters' backups, and those with an unreadable manifest. Keeps an unfinished backup that may be running. */
+    /** Omits other clusters' backups, and those with an unreadable manifest. Keeps an unfinished backup that may be running, and one that a restore may need. */
     public Selection selectBackups(Repository repository, String clusterId, Set<String> ownIds) {
         Repository.Catalog catalog = repository.readCatalog();
         List<String> keptIds = new ArrayList<>();
@@ -67,7 +67,7 @@ public record RetentionPolicy(int dailyCount, int weeklyCount) {
                 isKept |= days.add(day) && days.size() <= dailyCount;
                 isKept |= weeks.add(day.with(DayOfWeek.MONDAY)) && weeks.size() <= weeklyCount;
             }
-            (isKept ? keptIds : deletedIds).add(backupId);
+            (isKept || new RestoreLeases(repository).hasLease(backupId) ? keptIds : deletedIds).add(backupId);
         }
         return new Selection(
                 List.copyOf(keptIds.reversed()),

@@ -1,14 +1,17 @@
 package io.kopra.backup.repository;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.backup.storage.BackupException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +37,29 @@ class RetentionPolicyTest {
                 .containsExactly(expectedDays.split(" "));
         assertThat(selection.deletedBackupIds())
                 .hasSize(14 - selection.keptBackupIds().size());
+    }
+
+    @Test
+    void keepsABackupUntilItsRestoreHasFinished() {
+        BackupManifest restored = startBackup("own", "01T00:00");
+        repository.finishBackup(restored);
+        repository.finishBackup(startBackup("own", "01T01:00"));
+        String backupId = restored.getBackupId();
+        RestoreLeases leases = new RestoreLeases(repository);
+        Supplier<List<String>> listDeletedIds = () -> new RetentionPolicy(1, 0)
+                .selectBackups(repository, "own", repository.readCatalog().ids())
+                .deletedBackupIds();
+        Supplier<String> failingRestore = () -> {
+            throw new BackupException("UNAVAILABLE", "injected");
+        };
+
+        assertThat(leases.callWithLease(backupId, _ -> {}, listDeletedIds)).isEmpty();
+        assertThat(listDeletedIds.get()).containsExactly(backupId);
+        assertThatThrownBy(() -> leases.callWithLease(backupId, _ -> {}, failingRestore))
+                .hasMessage("injected");
+        assertThat(listDeletedIds.get()).isEmpty();
+        leases.removeStoppedLease(backupId, _ -> {});
+        assertThat(listDeletedIds.get()).containsExactly(backupId);
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.kopra.backup.TaskRunner;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.BackupDeleter;
 import io.kopra.backup.repository.Repository;
+import io.kopra.backup.repository.RestoreLeases;
 import io.kopra.backup.storage.ZipStore;
 import io.kopra.cli.framework.CommandError;
 import io.kopra.cli.framework.CommandResult;
@@ -222,6 +223,7 @@ public final class BackupCommand {
         @Override
         public CommandResult runCommand(Terminal terminal) {
             try (Repository repository = options.openRepository()) {
+                new RestoreLeases(repository).removeStoppedLease(backupId, terminal::printProgress);
                 return describeDeletion(
                         new BackupDeleter(repository).deleteBackup(backupId),
                         Map.of("backup_id", backupId),

@@ -52,6 +52,12 @@ final class BackupPruneCommand implements KopraCommand {
                 AdminClient admin = connection.openAdminClient()) {
             ShardMap shardMap =
                     BackupOptions.createControl(admin, connection.getTimeout()).fetchCurrentMap();
+            if (shardMap.getBackup().getIsRestoring()) {
+                // A restore from a repository that it cannot write has no lease.
+                throw new BackupException(
+                        "RESTORE_UNFINISHED",
+                        "Deleted nothing, because the cluster's restore may need any backup; finish or cancel it");
+            }
             String clusterId = shardMap.getClusterId();
             RetentionPolicy.Selection selection = new RetentionPolicy(dailyCount, weeklyCount)
                     .selectBackups(

@@ -15,6 +15,7 @@ import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.BackupLineage;
 import io.kopra.backup.repository.LatestBackups;
 import io.kopra.backup.repository.Repository;
+import io.kopra.backup.repository.RestoreLeases;
 import io.kopra.cli.framework.CommandError;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.ExitStatus;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -113,7 +115,8 @@ final class BackupRestoreCommand implements KopraCommand {
                     "Restoring %s. If this run stops, keep its options and continue it with --resume %016x"
                             .formatted(describeBackup(backup), runId));
             if (groupId == null) {
-                BackupRestorer.ClusterResult result = restorer.restoreCluster(runId, otherGroups);
+                BackupRestorer.ClusterResult result =
+                        protectBackup(repository, backup, terminal, () -> restorer.restoreCluster(runId, otherGroups));
                 return createResult(
                         backup,
                         runId,
@@ -123,7 +126,9 @@ final class BackupRestoreCommand implements KopraCommand {
                                         result.groupCount(), result.deletedGroupCount(), result.resentMessageCount()));
             }
             String target = Objects.requireNonNullElse(targetGroupId, groupId);
-            long position = restorer.restoreGroup(runId, groupId, target);
+            String source = groupId;
+            long position =
+                    protectBackup(repository, backup, terminal, () -> restorer.restoreGroup(runId, source, target));
             boolean hasTimers =
                     client.listTimers(target, KeyRanges.ALL_KEYS, options.connection.getTimeout()).timers().stream()
                             .anyMatch(Timer::getIsSuspended);
@@ -142,6 +147,13 @@ final class BackupRestoreCommand implements KopraCommand {
             return CommandResult.createFailure(
                     ExitStatus.OUTCOME_UNKNOWN, CommandError.fromRequestError(exception.getError()));
         }
+    }
+
+    private <T> T protectBackup(Repository repository, Backup backup, Terminal terminal, Supplier<T> restore) {
+        return options.file != null
+                ? restore.get()
+                : new RestoreLeases(repository)
+                        .callWithLease(backup.getManifest().getBackupId(), terminal::printProgress, restore);
     }
 
     /** Takes no earlier backup in place of an unknown one, which is the right one if the cluster's disks were rolled back. */

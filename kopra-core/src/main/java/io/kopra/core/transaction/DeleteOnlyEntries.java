@@ -28,6 +28,7 @@ public final class DeleteOnlyEntries {
                 || RowSpace.OUTBOX_REFERENCE_COUNTS.containsKey(storedKey)
                 || RowSpace.VALUE_USAGES.containsKey(storedKey)
                 || RowSpace.HIGH_WATER_MARKS.containsKey(storedKey)
-                || (RowSpace.TRANSACTION_IDS.containsKey(storedKey) && valueBytes <= MAX_RECORD_BYTES);
+                || ((RowSpace.TRANSACTION_IDS.containsKey(storedKey) || RowSpace.RESTORE.containsKey(storedKey))
+                        && valueBytes <= MAX_RECORD_BYTES);
     }
 }

@@ -101,7 +101,8 @@ public final class Evaluator {
                         .allMatch(Evaluator::isDeleteStep);
             case RESOLVE_DEAD_LETTER -> commit.getResolveDeadLetter().getIsDiscarded();
             case DELETE_GROUP, SET_PLACEMENT -> true;
-            case PROCEDURE_CALL, RESTORE_CHUNK, ACTION_NOT_SET -> false;
+            case RESTORE_CHUNK -> commit.getRestoreChunk().getDiscardsStagedRows();
+            case PROCEDURE_CALL, ACTION_NOT_SET -> false;
         };
     }
 

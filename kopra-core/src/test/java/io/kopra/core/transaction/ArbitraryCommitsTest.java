@@ -43,7 +43,7 @@ class ArbitraryCommitsTest {
                                 .setGeneration(1)
                                 .setIsRestoring(groupIndex % 2 == 0 && index < COMMITS_PER_GROUP / 2)
                                 .build());
-                Call call = drawCall();
+                Call call = drawCall(groupIndex % 4 == 0);
                 if (isValid(call)) {
                     boolean isApplied = !group.submitCall(call).hasError();
                     restoredChunkCount +=
@@ -81,11 +81,21 @@ class ArbitraryCommitsTest {
         }
     }
 
-    private Call drawCall() {
+    private Call drawCall(boolean isClusterRestore) {
         CommitRequest.Builder commit = fillFields(CommitRequest.newBuilder(), 0)
                 .setTransactionId(drawTransactionId())
                 .clearBasePosition()
                 .clearHistoryId();
+        if (isClusterRestore) {
+            commit.setRestoreChunk(drawChunk()
+                    .setGeneration(1)
+                    .setRestoreId(0)
+                    .setDiscardsStagedRows(false)
+                    .clearStoredState());
+            return TestCalls.createCall(commit).toBuilder()
+                    .setIsPrivileged(true)
+                    .build();
+        }
         if (random.nextBoolean()) {
             commit.setRestoreChunk(drawChunk());
         }

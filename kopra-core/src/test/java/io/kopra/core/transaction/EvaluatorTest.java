@@ -35,6 +35,7 @@ import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Entry;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,22 @@ import org.junit.jupiter.api.Test;
 class EvaluatorTest {
     private static final Key KEY = Key.fromText("key");
     private static final ByteString VALUE = encodeText("value");
+
+    @Test
+    void discardOfStagedRowsProceedsOnAFullDisk() {
+        TestGroup restoredGroup = new TestGroup();
+        Call chunk = TestCalls.createCall(TestCalls.createRestoreChunk(1, 0, "staged", false));
+        Call discard = TestCalls.createCall(TestCalls.createCommit()
+                .setRestoreChunk(RestoreChunk.newBuilder().setDiscardsStagedRows(true)));
+        restoredGroup.submitCall(chunk);
+        restoredGroup.submitCall(discard);
+
+        assertThat(List.of(chunk, discard)).map(Evaluator::isDeleteOnly).containsExactly(false, true);
+        assertThat(restoredGroup.log)
+                .map(effects -> DeleteOnlyEntries.isDeleteOnly(
+                        Entry.newBuilder().setEffects(effects.toByteString()).build()))
+                .containsExactly(false, true);
+    }
 
     @Test
     void commitsOnlyAtTheNextPosition() {

@@ -127,7 +127,7 @@ class WriteAheadLogTest {
             createLog();
             writeBatches(1, syncedCount);
             log.prepareSegment();
-            long sequence = syncedCount + 1;
+            long sequence = syncedCount + 1L;
             directory.setFailsOverwrites(true);
             for (int attempt = 0; attempt < 2; attempt++) {
                 assertThatThrownBy(() -> writeBatches(sequence, sequence)).isInstanceOf(DiskFullException.class);

@@ -64,6 +64,27 @@ class TableTest {
                 .hasMessageContaining("java_package is not valid UTF-8");
     }
 
+    @Test
+    void indexFollowsTheMergedOccurrencesOfAnUnknownMessageField() throws Exception {
+        Order.Builder order = Order.newBuilder().setShop("s").setId(1);
+        order.getAddressBuilder().setCity("Oslo");
+        Order patch = Order.newBuilder()
+                .setAddress(Order.Address.getDefaultInstance())
+                .build();
+        OldOrder merged = OldOrder.parseFrom(order.build().toByteString()).toBuilder()
+                .mergeFrom(OldOrder.parseFrom(patch.toByteString()))
+                .build();
+        Table<Order> table =
+                createBuilder().addIndex(declareLocal("city", "address.city")).build();
+        runTransaction(transaction -> table.putRow(transaction, order.build()));
+
+        runTransaction(transaction -> OLD.putRow(transaction, merged));
+
+        runTransaction(transaction -> assertThat(
+                        table.getLocalIndex("city").readRows(transaction, Selection.matchPrefix("Oslo")))
+                .containsExactly(order.build()));
+    }
+
     /** Writers with and without the indexes alternate, while the indexes are built and dropped. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})

@@ -86,6 +86,8 @@ final class EncodedRows {
         boolean isLeaf = depth == field.getPathCount() - 1;
         int wireType = isLeaf ? getWireType(field) : WireFormat.WIRETYPE_LENGTH_DELIMITED;
         int firstIndex = values.size();
+        // The occurrences of a singular message field are merged, which equals parsing their concatenation.
+        ByteString mergedMessage = null;
         CodedInputStream input = message.newCodedInput();
         input.enableAliasing(true);
         for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
@@ -96,8 +98,10 @@ final class EncodedRows {
                 }
                 if (isLeaf) {
                     values.add(readValue(input, field));
-                } else {
+                } else if (step.getIsRepeated()) {
                     collectValues(input.readBytes(), field, depth + 1, values);
+                } else {
+                    mergedMessage = mergedMessage == null ? input.readBytes() : mergedMessage.concat(input.readBytes());
                 }
             } else if (isField
                     && step.getIsRepeated()
@@ -109,6 +113,9 @@ final class EncodedRows {
             } else {
                 input.skipField(tag);
             }
+        }
+        if (mergedMessage != null) {
+            collectValues(mergedMessage, field, depth + 1, values);
         }
         if (isLeaf && values.size() == firstIndex && !step.getIsRepeated() && !field.getHasPresence()) {
             values.add(getZeroValue(field));

@@ -1,4 +1,4 @@
-# acl_revocation_ignores_address_case, acl_revocation_ignores_capitalized_address
+# acl_revocation_ignores_address_case, acl_revocation_ignores_capitalized_address, group_acl_entry_locks_owner_out
 
 **Found by** two independent models testing the mail server.
 

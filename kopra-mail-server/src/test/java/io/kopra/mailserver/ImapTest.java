@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -227,6 +228,22 @@ class ImapTest extends ServerFixture {
         other.requireOk("CREATE New");
         assertThat(client.runImap("CREATE New")).startsWith("t NO");
         assertThat(client.appendMessage("Absent", createMessage("a"))).startsWith("t NO [TRYCREATE]");
+    }
+
+    @Test
+    void storesAllMetadataEntriesOfACommandOrNone() throws IOException {
+        TestClient client = selectInbox(server, ALICE);
+        client.requireOk("SETMETADATA INBOX (/private/comment \"old\")");
+        String tenEntries = IntStream.range(0, 10)
+                .mapToObj(index -> " /shared/key" + index + " \"a\"")
+                .collect(Collectors.joining());
+        for (String laterEntries : List.of(" /private/notes \"" + "a".repeat(2_000) + "\"", tenEntries)) {
+            assertThat(client.runImap("SETMETADATA INBOX (/private/comment \"new\"" + laterEntries + ")"))
+                    .startsWith("t NO");
+            assertThat(client.readStrings("GETMETADATA INBOX /private/comment")).containsExactly("INBOX", "old");
+        }
+        client.requireOk("SETMETADATA INBOX (/private/comment NIL" + tenEntries + ")");
+        assertThat(client.readStrings("GETMETADATA INBOX /shared/key9")).containsExactly("INBOX", "a");
     }
 
     @Test

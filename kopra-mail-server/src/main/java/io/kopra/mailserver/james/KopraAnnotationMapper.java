@@ -1,15 +1,22 @@
 package io.kopra.mailserver.james;
 
+import com.google.common.base.Preconditions;
+import io.kopra.api.ReadTransaction;
 import io.kopra.api.table.Selection;
 import io.kopra.mailserver.account.AccountGroup;
 import io.kopra.mailserver.account.SessionAccounts;
+import io.kopra.mailstore.FolderPaths;
 import io.kopra.mailstore.FolderRights;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.proto.Annotation;
+import io.kopra.mailstore.proto.Folder;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import org.apache.james.mailbox.model.Mailbox;
 import org.apache.james.mailbox.model.MailboxAnnotation;
 import org.apache.james.mailbox.model.MailboxAnnotationKey;
 import org.apache.james.mailbox.model.MailboxId;
@@ -19,8 +26,7 @@ import org.apache.james.mailbox.store.mail.AnnotationMapper;
 record KopraAnnotationMapper(SessionAccounts accounts, String user) implements AnnotationMapper {
     @Override
     public List<MailboxAnnotation> getAllAnnotations(MailboxId mailboxId) {
-        return Tables.ANNOTATIONS.readRows(getGroup(mailboxId), Selection.matchPrefix(getFolderId(mailboxId))).stream()
-                .filter(row -> row.getPrivateUser().equals(getPrivateUser(row.getKey())))
+        return readRows(getGroup(mailboxId), mailboxId).stream()
                 .map(row -> MailboxAnnotation.newInstance(new MailboxAnnotationKey(row.getKey()), row.getValue()))
                 .toList();
     }
@@ -44,28 +50,45 @@ record KopraAnnotationMapper(SessionAccounts accounts, String user) implements A
 
     @Override
     public void deleteAnnotation(MailboxId mailboxId, MailboxAnnotationKey key) {
-        changeAnnotations(
-                mailboxId,
-                transaction -> Tables.ANNOTATIONS.deleteRow(
-                        transaction, getFolderId(mailboxId), key.asString(), getPrivateUser(key.asString())));
+        getGroup(mailboxId)
+                .runTransaction(transaction -> writeAnnotation(transaction, mailboxId, MailboxAnnotation.nil(key)));
     }
 
     @Override
     public void insertAnnotation(MailboxId mailboxId, MailboxAnnotation annotation) {
-        String key = annotation.getKey().asString();
-        String value = annotation
-                .getValue()
-                .orElseThrow(() -> new IllegalArgumentException("annotation " + key + " has no value"));
-        changeAnnotations(
-                mailboxId,
-                transaction -> Tables.ANNOTATIONS.putRow(
-                        transaction,
-                        Annotation.newBuilder()
-                                .setFolderId(getFolderId(mailboxId))
-                                .setKey(key)
-                                .setPrivateUser(getPrivateUser(key))
-                                .setValue(value)
-                                .build()));
+        Preconditions.checkArgument(
+                !annotation.isNil(),
+                "annotation %s has no value",
+                annotation.getKey().asString());
+        getGroup(mailboxId).runTransaction(transaction -> writeAnnotation(transaction, mailboxId, annotation));
+    }
+
+    /** Commits all of {@code annotations}, or returns false if they would raise the user's count above {@code maxCount}. */
+    boolean updateAnnotations(Mailbox mailbox, List<MailboxAnnotation> annotations, int maxCount) {
+        KopraMailboxId id = Conversions.getId(mailbox);
+        AccountGroup group = getGroup(id);
+        AtomicBoolean isWithinLimit = new AtomicBoolean();
+        group.runTransaction(transaction -> {
+            Folder folder = KopraMailboxMapper.requireFolder(transaction, id);
+            FolderPaths.checkReference(Conversions.createReference(mailbox), folder);
+            group.getRights().requireRights(folder, FolderRights.READ);
+            Set<String> keys = readRows(transaction, id).stream()
+                    .map(Annotation::getKey)
+                    .collect(Collectors.toCollection(HashSet::new));
+            int allowedCount = Math.max(maxCount, keys.size());
+            for (MailboxAnnotation annotation : annotations) {
+                if (annotation.isNil()) {
+                    keys.remove(annotation.getKey().asString());
+                } else {
+                    keys.add(annotation.getKey().asString());
+                }
+            }
+            isWithinLimit.set(keys.size() <= allowedCount);
+            if (isWithinLimit.get()) {
+                annotations.forEach(annotation -> writeAnnotation(transaction, id, annotation));
+            }
+        });
+        return isWithinLimit.get();
     }
 
     @Override
@@ -78,18 +101,29 @@ record KopraAnnotationMapper(SessionAccounts accounts, String user) implements A
         return getAllAnnotations(mailboxId).size();
     }
 
-    /** Commits {@code change} if the user still has the right that James has checked. */
-    private void changeAnnotations(MailboxId mailboxId, Consumer<io.kopra.api.Transaction> change) {
-        AccountGroup group = getGroup(mailboxId);
-        group.runTransaction(transaction -> {
-            if (!group.getRights().equals(FolderRights.OWNER)) {
-                group.getRights()
-                        .requireRights(
-                                KopraMailboxMapper.requireFolder(transaction, (KopraMailboxId) mailboxId),
-                                FolderRights.READ);
-            }
-            change.accept(transaction);
-        });
+    private List<Annotation> readRows(ReadTransaction transaction, MailboxId mailboxId) {
+        return Tables.ANNOTATIONS.readRows(transaction, Selection.matchPrefix(getFolderId(mailboxId))).stream()
+                .filter(row -> row.getPrivateUser().equals(getPrivateUser(row.getKey())))
+                .toList();
+    }
+
+    /** Deletes an annotation that has no value. */
+    private void writeAnnotation(
+            io.kopra.api.Transaction transaction, MailboxId mailboxId, MailboxAnnotation annotation) {
+        String key = annotation.getKey().asString();
+        annotation
+                .getValue()
+                .ifPresentOrElse(
+                        value -> Tables.ANNOTATIONS.putRow(
+                                transaction,
+                                Annotation.newBuilder()
+                                        .setFolderId(getFolderId(mailboxId))
+                                        .setKey(key)
+                                        .setPrivateUser(getPrivateUser(key))
+                                        .setValue(value)
+                                        .build()),
+                        () -> Tables.ANNOTATIONS.deleteRow(
+                                transaction, getFolderId(mailboxId), key, getPrivateUser(key)));
     }
 
     private List<MailboxAnnotation> findAnnotations(MailboxId mailboxId, Set<MailboxAnnotationKey> keys, int maxDepth) {

@@ -40,7 +40,6 @@ import org.apache.james.mailbox.store.MessageStorer;
 import org.apache.james.mailbox.store.NoMailboxPathLocker;
 import org.apache.james.mailbox.store.PreDeletionHooks;
 import org.apache.james.mailbox.store.SessionProviderImpl;
-import org.apache.james.mailbox.store.StoreMailboxAnnotationManager;
 import org.apache.james.mailbox.store.StoreMailboxManager;
 import org.apache.james.mailbox.store.StoreMessageManager;
 import org.apache.james.mailbox.store.StoreRightManager;
@@ -77,8 +76,7 @@ public final class KopraMailboxManager extends StoreMailboxManager {
                 new NoMailboxPathLocker(),
                 new MessageParserImpl(),
                 KopraMessageId.FACTORY,
-                new StoreMailboxAnnotationManager(
-                        mappers, rights, settings.maxAnnotationCount(), settings.maxAnnotationBytes()),
+                new KopraAnnotationManager(mappers, rights, settings),
                 eventBus,
                 rights,
                 QuotaComponents.disabled(sessions, mappers),

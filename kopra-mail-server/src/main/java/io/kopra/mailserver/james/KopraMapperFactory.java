@@ -5,7 +5,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.james.mailbox.MailboxSession;
 import org.apache.james.mailbox.store.MailboxSessionMapperFactory;
-import org.apache.james.mailbox.store.mail.AnnotationMapper;
 import org.apache.james.mailbox.store.mail.MailboxMapper;
 import org.apache.james.mailbox.store.mail.MessageIdMapper;
 import org.apache.james.mailbox.store.mail.ModSeqProvider;
@@ -33,7 +32,7 @@ final class KopraMapperFactory extends MailboxSessionMapperFactory {
     }
 
     @Override
-    public AnnotationMapper createAnnotationMapper(MailboxSession session) {
+    public KopraAnnotationMapper createAnnotationMapper(MailboxSession session) {
         return new KopraAnnotationMapper(accounts, session.getUser().asString());
     }
 

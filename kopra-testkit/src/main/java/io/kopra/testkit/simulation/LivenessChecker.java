@@ -90,13 +90,11 @@ final class LivenessChecker {
     void checkProgress(List<String> groupIds, List<Integer> healthySites, SeededRandom random) {
         List<Request> requests = new ArrayList<>();
         for (String groupId : groupIds) {
-            Action action = testbed.registry().createAction();
-            Request.Builder request = Request.newBuilder().setGroupId(groupId);
-            requests.add(request.setCommit(testbed.client()
-                            .createCommit(action.id())
-                            .setConditionalWrite(action.encodeConditionalWrite()))
+            requests.add(createWrite(groupId));
+            requests.add(Request.newBuilder()
+                    .setGroupId(groupId)
+                    .setRead(Ledger.createRead(Consistency.CURRENT))
                     .build());
-            requests.add(request.setRead(Ledger.createRead(Consistency.CURRENT)).build());
         }
         executeRequests(requests, () -> random.drawElement(healthySites));
     }
@@ -162,6 +160,7 @@ final class LivenessChecker {
 
     /** Reads every row of every group at every site, for the safety checks to compare with the model. */
     void auditRows(List<String> groupIds) {
+        testbed.checker().checkDiscardedCommits();
         for (Machine machine : cluster.getMachines()) {
             Violation.requireTrue(
                     machine.sumCounters().getOrDefault("history_conflicts", 0L) == 0
@@ -204,27 +203,45 @@ final class LivenessChecker {
     private void executeRequests(List<Request> requests, IntSupplier drawSite) {
         Set<Request> unanswered = new HashSet<>(requests);
         long timeoutNanos = PROGRESS_TIMEOUT_LEASES * leaseNanos;
+        long deadlineNanos = scheduler.getNowNanos() + timeoutNanos;
         for (Request request : requests) {
-            int site = drawSite.getAsInt();
-            testbed.client().executeRequest(site, request, timeoutNanos, response -> {
-                // A wall clock that was a year ahead can leave the id of a resend too old, which is an answer.
-                requireTrue(
-                        !response.hasError() || response.getError().getCode() == ErrorCode.TRANSACTION_ID_TOO_OLD,
-                        "progress",
-                        "A %s of %s from site %s ended with %s: %s",
-                        request.getOperationCase(),
-                        request.getGroupId(),
-                        ClusterSettings.Topology.formatSiteName(site),
-                        response.getError().getCode(),
-                        response.getError().getMessage());
-                unanswered.remove(request);
-            });
+            executeRequest(drawSite.getAsInt(), request, deadlineNanos, () -> unanswered.remove(request));
         }
         requireTrue(
                 scheduler.runUntil(unanswered::isEmpty, 2 * timeoutNanos),
                 "progress",
                 "%d requests never ended",
                 unanswered.size());
+    }
+
+    private void executeRequest(int site, Request request, long deadlineNanos, Runnable onSuccess) {
+        testbed.client().executeRequest(site, request, deadlineNanos - scheduler.getNowNanos(), response -> {
+            // A wall clock that was a year ahead can leave the id of a resend too old. A new write must then succeed.
+            if (response.getError().getCode() == ErrorCode.TRANSACTION_ID_TOO_OLD
+                    && scheduler.getNowNanos() < deadlineNanos) {
+                executeRequest(site, createWrite(request.getGroupId()), deadlineNanos, onSuccess);
+                return;
+            }
+            requireTrue(
+                    !response.hasError(),
+                    "progress",
+                    "A %s of %s from site %s ended with %s: %s",
+                    request.getOperationCase(),
+                    request.getGroupId(),
+                    ClusterSettings.Topology.formatSiteName(site),
+                    response.getError().getCode(),
+                    response.getError().getMessage());
+            onSuccess.run();
+        });
+    }
+
+    private Request createWrite(String groupId) {
+        Action action = testbed.registry().createAction();
+        return Request.newBuilder()
+                .setGroupId(groupId)
+                .setCommit(
+                        testbed.client().createCommit(action.id()).setConditionalWrite(action.encodeConditionalWrite()))
+                .build();
     }
 
     /** Returns what shows that repair is not over, or null. */

@@ -40,6 +40,12 @@ final class Simulation {
     private static final double EXHAUSTION_PROBABILITY =
             Double.parseDouble(System.getProperty("kopra.exhaustionProbability", "0.1"));
 
+    /**
+     * Finds the lost commits that a set-aside disk or a learner still had. It is off until the product uses or saves those,
+     * since many runs with a loss fail with it (journal/strict-loss-checks.md).
+     */
+    private static final boolean COUNTS_ALL_DISKS = Boolean.getBoolean("kopra.countsAllDisks");
+
     private final long seed;
     private final SeededRandom random;
     private final boolean injectsLosses;
@@ -47,6 +53,7 @@ final class Simulation {
     private final Testbed testbed;
     private final SimulatedCluster cluster;
     private final FaultInjector faults;
+    private final LossCoverage lossCoverage = new LossCoverage();
 
     Simulation(long seed) {
         this.seed = seed;
@@ -60,6 +67,8 @@ final class Simulation {
                 random,
                 rollsUpgrade ? drawEarlierBuild(modeRandom) : SupportedVersions.BUILD);
         this.cluster = testbed.cluster();
+        cluster.addObserver(lossCoverage);
+        cluster.setCountsAllDisks(COUNTS_ALL_DISKS);
         boolean isMemoryExhausted = modeRandom.drawChance(EXHAUSTION_PROBABILITY);
         cluster.getMachines().forEach(machine -> machine.getHardware().isMemoryExhausted = isMemoryExhausted);
         this.faults = new FaultInjector(cluster, random.splitRandom());
@@ -91,6 +100,8 @@ final class Simulation {
         cluster.getMachines()
                 .forEach(machine ->
                         machine.sumCounters().forEach((name, count) -> coverage.merge(name, count, Long::sum)));
+        coverage.putAll(lossCoverage.getCounts());
+        coverage.put("lost_commits", testbed.checker().countLostCommits());
         coverage.putAll(testbed.client().getEndingCounts());
         return new SimulationReport(
                 1, testbed.client().getOperationCount(), faults.getFaultCount(), failures, coverage);
@@ -149,7 +160,7 @@ final class Simulation {
                 "A loss was permitted, although the faults spared a majority of the disks");
         testbed.checker().checkEqualChecksums();
         for (Machine machine : cluster.getMachines()) {
-            // After a loss, the survivors may hold two histories.
+            // The counter also covers a finding that was never synced. It names no shard.
             long divergedCount = machine.sumCounters().getOrDefault("diverged_groups", 0L);
             Violation.requireTrue(
                     divergedCount == 0 || testbed.checker().hasPermittedLoss(),

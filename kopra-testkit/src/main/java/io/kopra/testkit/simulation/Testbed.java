@@ -23,8 +23,7 @@ record Testbed(SimulatedCluster cluster, ActionRegistry registry, SafetyChecker 
         cluster.addProcedure(registry);
         cluster.addObserver(checker);
         cluster.addObserver(new VersionChecker(cluster));
-        cluster.addObserver(new ProcedureVersionChecker(
-                () -> checker.hasPermittedLoss() || cluster.getMembership().hasPermittedMapLoss()));
+        cluster.addObserver(new ProcedureVersionChecker(cluster::hasPermittedLoss));
         return new Testbed(cluster, registry, checker, new SimulatedClient(cluster, random.splitRandom(), checker));
     }
 }

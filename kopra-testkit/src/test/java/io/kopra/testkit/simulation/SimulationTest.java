@@ -45,7 +45,11 @@ class SimulationTest {
                         "fault_majority_rollback",
                         "fault_shard_rollback",
                         "fault_total_rollback",
-                        "fault_majority_loss");
+                        "fault_majority_loss",
+                        "runs_with_majority_rollback",
+                        "runs_with_committed_recovery",
+                        "disks_emptied_by_deletion");
+        assertThat(report.coverage().get("lost_commits")).isPositive();
     }
 
     @Test
@@ -64,7 +68,12 @@ class SimulationTest {
 
         assertThat(List.of(" is called: ", " answers: ", " syncs batch ", " fault 0 "))
                 .allSatisfy(event -> assertThat(lines).anyMatch(line -> line.contains(event)));
-        assertThat(lines).noneMatch(line -> line.contains("group_id: \"g0\" accept"));
+        assertThat(lines)
+                .anyMatch(line -> line.contains("Accept[groupId=g1,"))
+                .noneMatch(line -> line.contains("[groupId=g0,"));
+        assertThat(lines)
+                .filteredOn(line -> line.contains(" syncs batch ") || line.contains(" is called: "))
+                .allMatch(line -> line.contains("group_id: \"g1\""));
     }
 
     private static HashCode computeTraceHash(long seed) {

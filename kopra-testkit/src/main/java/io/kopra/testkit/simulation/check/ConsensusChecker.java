@@ -4,6 +4,7 @@ import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import io.kopra.api.proto.Backfill;
 import io.kopra.api.proto.Shard;
@@ -42,6 +43,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +118,7 @@ final class ConsensusChecker {
         this.groupId = groupId;
         this.epochs = epochs;
         this.tree = tree;
-        this.durability = new DurabilityChecker(groupId, tree, () -> listVoters(voters.keySet()));
+        this.durability = new DurabilityChecker(groupId, tree, this::listReplicas);
         this.onNodeAdded = onNodeAdded;
     }
 
@@ -132,6 +134,20 @@ final class ConsensusChecker {
 
     boolean hasPermittedLoss() {
         return epochs.getLossCount() > 0;
+    }
+
+    /** Returns whether the member or a source has trimmed entries that neither of them has as rows. */
+    boolean lacksStableRows(int memberId) {
+        List<VoterImage> replicas = listVoters(IntStream.concat(
+                        IntStream.of(memberId), ShardRecords.streamSourceIds(epochs.getAdoptedRecord(memberId)))
+                .boxed()
+                .toList());
+        return replicas.stream()
+                .anyMatch(trimmed -> replicas.stream()
+                        .noneMatch(holder -> holder.hasRows
+                                && trimmed.committedNode
+                                        .findPrefix(trimmed.stablePosition)
+                                        .isPrefixOf(holder.committedNode)));
     }
 
     /** Returns a test of whether a state is lost by now: the durable path contradicts it, and no disk holds it. */
@@ -212,6 +228,11 @@ final class ConsensusChecker {
         VoterImage voter = getVoter(memberId);
         long previousStablePosition = stablePosition;
         boolean wasHolder = voter.holdsRowsAt(stablePosition);
+        if (voter.hasRows
+                && voter.commitPosition > 0
+                && (record.hasReset() || record.hasSkip() || record.getDropsRows())) {
+            voter.droppedRowsNode = voter.committedNode;
+        }
         if (record.hasReset()) {
             resetLog(memberId, record.getReset());
         }
@@ -313,12 +334,13 @@ final class ConsensusChecker {
                 }
             }
         }
-        // A joiner that decided and went down may have been replaced. Its state was never served, but its rows must
-        // remain.
+        // A joiner that decided and went down may have been replaced. A state that no response has named may be
+        // dropped, but its rows must remain.
         HistoryNode decided = tree.getDurableEnd();
         if (adoptedRecord.getIsRecovering()
                 && decided.entry == null
                 && decided.parent != null
+                && !decided.isAnnounced
                 && sources.stream().noneMatch(source -> decided.isPrefixOf(source.committedNode))) {
             tree.setDurableEnd(decided.getParent());
         }
@@ -526,9 +548,15 @@ final class ConsensusChecker {
 
     /** Called after {@link ShardEpochs#recordPermittedLoss}. */
     void permitLoss(PermittedLoss loss) {
-        loss.survivorSets().forEach(survivorIds -> durability.permitLoss(listVoters(survivorIds)));
+        if (loss.cause() != PermittedLoss.Cause.EVICTION) {
+            voters.values().forEach(voter -> voter.droppedRowsNode = null);
+        }
+        loss.survivorSets()
+                .forEach(survivorIds -> durability.permitLoss(listVoters(survivorIds), listImages(survivorIds)));
         if (loss.cause() == PermittedLoss.Cause.MEMORY_SNAPSHOT) {
             durability.openFork();
+        } else if (loss.cause() == PermittedLoss.Cause.FORCED_START) {
+            durability.recordForcedStart();
         }
         loss.rolledBackIncarnations().forEach((memberId, incarnation) -> {
             votesByBallot
@@ -651,6 +679,25 @@ final class ConsensusChecker {
         }
     }
 
+    /** Returns an action that gives the member its present replica again, as a disk that lacks votes. */
+    Runnable captureImages(int memberId) {
+        VoterImage image = voters.containsKey(memberId) ? getVoter(memberId).copyImage() : null;
+        NavigableMap<Long, VoterImage> earlier = copyImages(earlierImages.getOrDefault(memberId, new TreeMap<>()));
+        return () -> {
+            earlierImages.put(memberId, copyImages(earlier));
+            if (image != null) {
+                VoterImage restored = image.copyImage();
+                restored.lostRowsPosition = getVoter(memberId).lostRowsPosition;
+                restored.mayLackVotes = true;
+                voters.put(memberId, restored);
+            }
+        };
+    }
+
+    private static NavigableMap<Long, VoterImage> copyImages(NavigableMap<Long, VoterImage> images) {
+        return new TreeMap<>(Maps.transformValues(images, VoterImage::copyImage));
+    }
+
     /** A vote that a rolled-back member has not got back by the time that it acts again chooses nothing from then on. */
     private void withdrawLostVotes(int memberId) {
         VoterImage voter = getVoter(memberId);
@@ -689,6 +736,17 @@ final class ConsensusChecker {
         checkRetention(memberId, dropped);
     }
 
+    /** Follows the member's present disk as {@code aliasId}. Called before {@link #resetMember}. */
+    void addAlias(int memberId, int aliasId) {
+        if (voters.containsKey(memberId)) {
+            voters.put(aliasId, getVoter(memberId));
+            earlierImages.put(aliasId, earlierImages.getOrDefault(memberId, new TreeMap<>()));
+            for (BallotVotes votes : votesByBallot.values()) {
+                votes.positions.put(aliasId, new HashMap<>(votes.positions.getOrDefault(memberId, Map.of())));
+            }
+        }
+    }
+
     /** A map that does not know the member's earlier disk has given its id to an empty node. */
     void resetMember(int memberId) {
         voters.remove(memberId);
@@ -697,12 +755,22 @@ final class ConsensusChecker {
         votesByBallot.keySet().removeIf(ballot -> ballot.getMemberId() == memberId);
     }
 
+    /** Returns the replicas on the disks that exist. */
+    List<VoterImage> listReplicas() {
+        return listVoters(voters.keySet());
+    }
+
+    /** Like {@link #listReplicas}, by member id. */
+    Map<Integer, VoterImage> collectReplicas() {
+        return Map.copyOf(Maps.filterKeys(voters, epochs::hasDisk));
+    }
+
+    private List<VoterImage> listImages(Collection<Integer> memberIds) {
+        return memberIds.stream().map(voters::get).filter(Objects::nonNull).toList();
+    }
+
     private List<VoterImage> listVoters(Collection<Integer> memberIds) {
-        return memberIds.stream()
-                .filter(epochs::hasDisk)
-                .map(voters::get)
-                .filter(Objects::nonNull)
-                .toList();
+        return listImages(memberIds.stream().filter(epochs::hasDisk).toList());
     }
 
     private VoterImage getVoter(int memberId) {

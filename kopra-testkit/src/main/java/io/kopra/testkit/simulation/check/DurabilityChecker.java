@@ -28,6 +28,8 @@ final class DurabilityChecker {
     /** While a fork is open, the prefix that both of its sides must extend. */
     private @Nullable HistoryNode forkBase;
 
+    private boolean hasForcedStart;
+
     /** {@code listVoters} returns the group's replicas on the disks that exist. */
     DurabilityChecker(String groupId, HistoryTree tree, Supplier<List<VoterImage>> listVoters) {
         this.groupId = groupId;
@@ -35,9 +37,20 @@ final class DurabilityChecker {
         this.listVoters = listVoters;
     }
 
-    /** Shortens the durable path to the state that {@code survivors} can rebuild. */
-    void permitLoss(List<VoterImage> survivors) {
-        tree.setDurableEnd(findSurvivingNode(survivors));
+    /**
+     * Shortens the durable path to the state that {@code survivors} can rebuild. No node's own decision excuses an entry.
+     *
+     * @param survivorsWithSetAside adds the replicas that the survivors' nodes have set aside
+     */
+    void permitLoss(List<VoterImage> survivors, List<VoterImage> survivorsWithSetAside) {
+        Stream<HistoryNode> droppedNodes = survivors.stream()
+                .map(survivor -> survivor.droppedRowsNode)
+                .filter(Objects::nonNull)
+                .map(HistoryNode::findDurablePrefix);
+        tree.setDurableEnd(Stream.concat(
+                        droppedNodes, Stream.of(findSurvivingNode(survivors), findSurvivingNode(survivorsWithSetAside)))
+                .max(POSITION_ORDER)
+                .orElseThrow());
         tree.recordLostCommits(findCommittedEnd(survivors.stream()));
 
         // A survivor may still hold the history that an earlier loss has replaced, and it then counts as much as any
@@ -53,6 +66,10 @@ final class DurabilityChecker {
     /** Lets two histories extend the durable end, either of which may be the one that is kept. */
     void openFork() {
         forkBase = Objects.requireNonNullElse(forkBase, tree.getDurableEnd());
+    }
+
+    void recordForcedStart() {
+        hasForcedStart = true;
     }
 
     boolean isForkOpen() {
@@ -90,7 +107,8 @@ final class DurabilityChecker {
      */
     private boolean restoresSkippedMap(HistoryNode node) {
         HistoryNode firstRestored = node.findPrefix(node.findDurablePrefix().position + 1);
-        return ShardRecords.isSystemGroup(groupId)
+        return hasForcedStart
+                && ShardRecords.isSystemGroup(groupId)
                 && firstRestored.isAnnounced
                 && tree.findAnnouncedEnd().isPrefixOf(node);
     }

@@ -4,9 +4,11 @@ import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.kopra.api.HistoryIds;
 import io.kopra.core.proto.GroupMessage;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that one group's replicas reject each other only after a true fork, and that equal states have equal rows. */
@@ -16,7 +18,12 @@ final class ForkChecker {
     private final Map<Long, Long> positionsByHistoryId = new HashMap<>();
     private final SetMultimap<Long, Long> checksumsByHistoryId = HashMultimap.create();
 
-    ForkChecker(String groupId, HistoryTree tree) {
+    private final BooleanSupplier hasPermittedLoss;
+    private boolean hasFalseDivergence;
+
+    /** {@code hasPermittedLoss} is about the group's shard only. */
+    ForkChecker(String groupId, HistoryTree tree, BooleanSupplier hasPermittedLoss) {
+        this.hasPermittedLoss = hasPermittedLoss;
         this.groupId = groupId;
         this.tree = tree;
     }
@@ -30,6 +37,12 @@ final class ForkChecker {
                     message.getScrub().getState().getHistoryId(),
                     message.getScrub().getChecksum());
         }
+        requireTrue(
+                message.getFork().getConflictingHistoryId() == HistoryIds.NONE || hasPermittedLoss.getAsBoolean(),
+                "false fork",
+                "Member %d reports a fork of %s, although no loss was permitted in its shard",
+                memberId,
+                groupId);
         if (message.getFork().hasRejection()) {
             HistoryNode kept = findNode(message.getHistoryPoint().getHistoryId());
             HistoryNode rejected = findNode(message.getFork().getConflictingHistoryId());
@@ -58,7 +71,17 @@ final class ForkChecker {
                         || (node.entry == null && earlier.entry != null && node.parent.isPrefixOf(earlier)));
     }
 
+    /** Called when a node has durably recorded that the group's replicas differ. */
+    void recordDivergence() {
+        hasFalseDivergence |= !hasPermittedLoss.getAsBoolean();
+    }
+
     void checkEqualChecksums() {
+        requireTrue(
+                !hasFalseDivergence,
+                "replica checksum",
+                "The scrubber has found a difference in %s, although no loss was permitted in its shard",
+                groupId);
         requireTrue(
                 checksumsByHistoryId.size() == checksumsByHistoryId.keySet().size(),
                 "replica checksum",

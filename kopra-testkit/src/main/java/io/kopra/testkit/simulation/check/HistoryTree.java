@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,10 @@ final class HistoryTree {
         if (node.equals(node.skipHiddenEntries())) {
             hiddenEntryCountsById.put(node.getHistoryId(), node.state.getHiddenEntryCount());
         }
+    }
+
+    Set<HistoryNode> collectNodes() {
+        return Set.copyOf(nodesByPosition.values());
     }
 
     /** Returns the log position of the state that a response names. */

@@ -11,20 +11,21 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Checks that a group's acknowledged procedure calls have ascending versions. No fault rolls a deployment back. */
 public final class ProcedureVersionChecker implements ClusterObserver {
     private record Execution(String groupId, long position, ByteString argument) {}
 
-    private final BooleanSupplier hasPermittedLoss;
+    private final Predicate<String> hasPermittedLoss;
 
     /** Several leaders may execute one call at one position, and any of those executions may be the committed one. */
     private final Map<Execution, Range<Integer>> versionsByExecution = new HashMap<>();
 
     private final Map<String, NavigableMap<Long, Range<Integer>>> committedVersionsByGroupId = new HashMap<>();
 
-    public ProcedureVersionChecker(BooleanSupplier hasPermittedLoss) {
+    /** {@code hasPermittedLoss} gets a group id. */
+    public ProcedureVersionChecker(Predicate<String> hasPermittedLoss) {
         this.hasPermittedLoss = hasPermittedLoss;
     }
 
@@ -46,7 +47,7 @@ public final class ProcedureVersionChecker implements ClusterObserver {
 
     void checkCommit(String groupId, long position, ByteString argument) {
         Range<Integer> versions = versionsByExecution.get(new Execution(groupId, position, argument));
-        if (versions == null || hasPermittedLoss.getAsBoolean()) {
+        if (versions == null || hasPermittedLoss.test(groupId)) {
             return;
         }
         NavigableMap<Long, Range<Integer>> committedVersions =

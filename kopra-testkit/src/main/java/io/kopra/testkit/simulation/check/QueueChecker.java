@@ -15,10 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that each receiver consumes each message of a chosen entry once, in the order of its sender. A message of a lost
- * entry may be consumed once or never. If its sending action runs again after the loss, that is a second message.
+ * entry may be consumed once or never. If its sending action runs again after the loss, that is a second message,
+ * with another {@link MessageOrigin}.
  */
 final class QueueChecker {
-    private record Delivery(String receiverGroupId, long actionId) {}
+    private record ReceivedAction(String receiverGroupId, long actionId) {}
+
+    private record Delivery(String receiverGroupId, long actionId, MessageOrigin origin) {}
 
     private record Channel(String senderGroupId, String receiverGroupId) {}
 
@@ -43,6 +46,7 @@ final class QueueChecker {
     private final ListMultimap<Channel, Message> messagesByChannel = ArrayListMultimap.create();
     private final ListMultimap<Delivery, Message> messagesByDelivery =
             MultimapBuilder.linkedHashKeys().arrayListValues().build();
+    private final ListMultimap<ReceivedAction, Message> messagesByAction = ArrayListMultimap.create();
     private final ListMultimap<Delivery, Event> consumptions = ArrayListMultimap.create();
     private final Set<String> deletedGroupIds = new HashSet<>();
     private long lastSequence;
@@ -55,24 +59,28 @@ final class QueueChecker {
     }
 
     void enqueueMessage(String senderGroupId, HistoryNode node, List<String> receiverGroupIds, long actionId) {
+        MessageOrigin origin = MessageOrigin.decodeSentOrigin(node);
         for (String receiverGroupId : receiverGroupIds) {
             Channel channel = new Channel(senderGroupId, receiverGroupId);
-            Delivery delivery = new Delivery(receiverGroupId, actionId);
+            Delivery delivery = new Delivery(receiverGroupId, actionId, origin);
             Message message =
                     new Message(channel, delivery, new Event(node, ++lastSequence), findLastMessage(channel, node));
             messagesByChannel.put(channel, message);
             messagesByDelivery.put(delivery, message);
+            messagesByAction.put(new ReceivedAction(receiverGroupId, actionId), message);
         }
     }
 
     /** Returns how many entries have sent the action to the receiver. It is above 1 only after a loss. */
     int countMessages(String receiverGroupId, long actionId) {
-        return messagesByDelivery.get(new Delivery(receiverGroupId, actionId)).size();
+        return messagesByAction
+                .get(new ReceivedAction(receiverGroupId, actionId))
+                .size();
     }
 
     /** Records that the receiver's {@code node} applied the message, or made it a dead letter. */
     void consumeMessage(String receiverGroupId, HistoryNode node, Action action) {
-        Delivery delivery = new Delivery(receiverGroupId, action.id());
+        Delivery delivery = new Delivery(receiverGroupId, action.id(), MessageOrigin.decodeConsumedOrigin(node));
         List<Message> messages = messagesByDelivery.get(delivery);
         requireTrue(
                 canConsume(delivery, node),
@@ -118,6 +126,7 @@ final class QueueChecker {
                     message.delivery.actionId);
         }
         messagesByDelivery.values().removeIf(message -> message.sending.node.equals(node));
+        messagesByAction.values().removeIf(message -> message.sending.node.equals(node));
         messagesByChannel.values().removeIf(message -> message.sending.node.equals(node));
     }
 

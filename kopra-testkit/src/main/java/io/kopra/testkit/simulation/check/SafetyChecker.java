@@ -1,5 +1,7 @@
 package io.kopra.testkit.simulation.check;
 
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Maps;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Shards;
@@ -12,13 +14,16 @@ import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.client.CommitOutcome;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.Route;
+import io.kopra.core.proto.ScrubRecord;
 import io.kopra.core.proto.WalBatch;
+import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.wire.Accept;
 import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.RecordCodec;
@@ -30,6 +35,7 @@ import io.kopra.testkit.simulation.cluster.NoticeExpander;
 import io.kopra.testkit.simulation.cluster.PermittedLoss;
 import io.kopra.testkit.simulation.cluster.SimulatedCluster;
 import io.kopra.testkit.simulation.cluster.Violation;
+import io.kopra.testkit.simulation.cluster.WipeCause;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import io.kopra.testkit.simulation.workload.Ledger;
 import io.kopra.testkit.simulation.workload.SimulatedClient;
@@ -43,6 +49,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Routes everything that leaves a node to the checks of its group. */
@@ -54,7 +61,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             ResponseChecker responses,
             DataOrderChecker dataOrder,
             ResetTokenChecker resetTokens,
-            ForkChecker forks) {}
+            ForkChecker forks,
+            DiscardChecker discards) {}
 
     private record PendingCall(Machine machine, Request request, ResponseChecker.Arrival arrival) {}
 
@@ -67,18 +75,23 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     private final GrantTracker grantTracker;
     private final NoticeExpander expander;
     private final ActionRegistry registry;
+    private final BooleanSupplier countsAllDisks;
     private final TermChecker termChecker = new TermChecker();
     private final RequestIdChecker requestIdChecker = new RequestIdChecker();
     private final ChangeListChecker changeListChecker = new ChangeListChecker(
             this::getLatestRecord,
             (memberId, groupId, accept) -> getChecks(groupId).consensus.isHeld(memberId, accept));
     private final QueueChecker queueChecker = new QueueChecker();
+    private final SavedCopyTracker savedCopies = new SavedCopyTracker();
     private final TimerChecker timerChecker;
     private final Map<String, GroupChecks> checksByGroupId = new HashMap<>();
     private final SortedMap<Long, PendingCall> pendingCalls = new TreeMap<>();
 
     /** By member and WAL sequence. */
     private final Map<Integer, NavigableMap<Long, ShardMap>> durableMaps = new HashMap<>();
+
+    private final BiMap<Integer, Machine> machinesByDiskId = HashBiMap.create();
+    private int lastAliasId;
 
     public SafetyChecker(SimulatedCluster cluster, ActionRegistry registry) {
         this.expander = cluster.getNetwork().getExpander();
@@ -89,6 +102,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                 .toList();
         this.resetsByShard = epochsByShard.stream().map(_ -> new ShardResets()).toList();
         this.registry = registry;
+        this.countsAllDisks = cluster::countsAllDisks;
         this.timerChecker = new TimerChecker(() -> computeMajorityMillis(cluster));
     }
 
@@ -106,12 +120,10 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     /** A batch does not order its map and its records. A voter's votes count in the older epoch, which is the stricter. */
     @Override
     public void onBatchDurable(Machine machine, long sequence, WalBatch records) {
-        int memberId = machine.getData().getMemberId();
-        if (sequence == 1 && membership.hasPermittedMapLoss() && durableMaps.remove(memberId) != null) {
-            checksByGroupId.values().forEach(checks -> checks.consensus.resetMember(memberId));
-            termChecker.rollBackTerms(memberId, 0);
-            grantTracker.removeLostGrants(memberId, 0);
+        if (sequence == 1) {
+            recordNewDisk(machine);
         }
+        int memberId = getDiskId(machine);
         List<ShardMap> savedMaps = MembershipHistory.listSavedMaps(records);
         savedMaps.forEach(savedMap -> adoptMap(memberId, savedMap, epochs -> epochs.getVotingEpoch(memberId) == 0));
         for (GroupRecord record : RecordCodec.readRecords(records)) {
@@ -121,12 +133,14 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             if (record.hasAccepted()) {
                 changeListChecker.recordDurableAccept(memberId, sequence, record.getGroupId(), record.getAccepted());
                 termChecker.checkAccept(
-                        memberId,
+                        machine.getName(),
                         Shards.computeShard(record.getGroupId(), epochsByShard.size()),
                         record.getAccepted().getBallot());
             }
         }
-        termChecker.recordDurableBatch(memberId, sequence, records);
+        termChecker.recordDurableBatch(machine.getName(), sequence, records);
+        recordDivergences(records);
+        savedCopies.recordDurableBatch(memberId, records);
         savedMaps.forEach(savedMap -> adoptMap(memberId, savedMap, _ -> true));
         savedMaps.forEach(savedMap ->
                 durableMaps.computeIfAbsent(memberId, _ -> new TreeMap<>()).put(sequence, savedMap));
@@ -136,6 +150,65 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                 checks.consensus.dropVoter(memberId);
             }
         }
+    }
+
+    /** After a loss of maps, the new disk may have the member id of an earlier one, whose node may still run. */
+    private void recordNewDisk(Machine machine) {
+        int memberId = machine.getData().getMemberId();
+        termChecker.rollBackTerms(machine.getName(), 0);
+        Machine earlierHolder = machinesByDiskId.forcePut(memberId, machine);
+        NavigableMap<Long, ShardMap> earlierMaps =
+                membership.hasPermittedMapLoss() ? durableMaps.remove(memberId) : null;
+        if (earlierMaps == null) {
+            return;
+        }
+        int aliasId = --lastAliasId;
+        if (earlierHolder != null
+                && !earlierHolder.equals(machine)
+                && earlierHolder.getData().getMemberId() == memberId) {
+            machinesByDiskId.put(aliasId, earlierHolder);
+            durableMaps.put(aliasId, earlierMaps);
+            epochsByShard.forEach(epochs -> epochs.addAlias(memberId, aliasId, earlierHolder.getSite()));
+            checksByGroupId.values().forEach(checks -> checks.consensus.addAlias(memberId, aliasId));
+        }
+        checksByGroupId.values().forEach(checks -> checks.consensus.resetMember(memberId));
+        grantTracker.removeLostGrants(memberId, 0);
+    }
+
+    /** Returns the id under which the checks follow the machine's disk: its member id, or a negative alias once that is reused. */
+    private int getDiskId(Machine machine) {
+        return machinesByDiskId
+                .inverse()
+                .getOrDefault(machine, machine.getData().getMemberId());
+    }
+
+    private int getSenderDiskId(Machine sender, Frame frame) {
+        return getDiskId(sender) < 0 ? getDiskId(sender) : frame.getSenderMemberId();
+    }
+
+    private void recordDivergences(WalBatch records) {
+        records.getMetadataWritesList().stream()
+                .filter(write -> write.getKey().equals(StoreKeys.SCRUB_RECORD))
+                .flatMap(write ->
+                        StoredMessages.parseMessage(ScrubRecord.parser(), write.getValue())
+                                .getDivergencesList()
+                                .stream())
+                .forEach(divergence -> getChecks(divergence.getGroupId()).forks.recordDivergence());
+    }
+
+    @Override
+    public void onLostRowsReported(Machine machine) {
+        int memberId = machine.getData().getMemberId();
+        Violation.requireTrue(
+                checksByGroupId.entrySet().stream()
+                        .anyMatch(group -> getEpochs(group.getKey())
+                                        .getAdoptedRecord(memberId)
+                                        .getMemberIdsList()
+                                        .contains(memberId)
+                                && group.getValue().consensus.lacksStableRows(memberId)),
+                "false data loss",
+                "%s reports lost rows, although a source has the rows of each group in its shards",
+                machine);
     }
 
     @Override
@@ -167,9 +240,45 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     }
 
     @Override
-    public void onDisksWiped(int memberId) {
+    public void onDisksWiped(Machine machine, WipeCause cause) {
+        int memberId = getDiskId(machine);
+        machinesByDiskId.remove(memberId);
+        Map<String, Map<Integer, VoterImage>> replicasBefore = collectReplicasByGroupId();
         epochsByShard.forEach(epochs -> epochs.recordWipedDisk(memberId));
         removeLostRecords();
+        if (cause.excusesLoss()) {
+            recordDestruction(memberId, replicasBefore);
+            return;
+        }
+        savedCopies.removeCopies(memberId);
+        if (cause == WipeCause.DELETION) {
+            replicasBefore.forEach((groupId, replicas) -> getChecks(groupId)
+                    .discards
+                    .checkDeletion(
+                            replicas.values(),
+                            getChecks(groupId).consensus.listReplicas(),
+                            savedCopies.listCopies(groupId),
+                            machine.getName()));
+        }
+    }
+
+    private Map<String, Map<Integer, VoterImage>> collectReplicasByGroupId() {
+        return new TreeMap<>(Maps.transformValues(checksByGroupId, checks -> checks.consensus.collectReplicas()));
+    }
+
+    /** Called after a fault or a command has changed the member's disk, which had its part of {@code replicasBefore}. */
+    private void recordDestruction(int memberId, Map<String, Map<Integer, VoterImage>> replicasBefore) {
+        replicasBefore.forEach((groupId, replicas) -> {
+            Shard record = getEpochs(groupId).getAdoptedRecord(memberId);
+            Predicate<Integer> isCounted = id -> countsAllDisks.getAsBoolean()
+                    || id == memberId
+                    || ShardRecords.streamCopySourceIds(record).anyMatch(sourceId -> sourceId == id);
+            GroupChecks checks = getChecks(groupId);
+            checks.discards.recordDestruction(
+                    Maps.filterKeys(replicas, isCounted::test).values(),
+                    Maps.filterKeys(checks.consensus.collectReplicas(), isCounted::test)
+                            .values());
+        });
     }
 
     private void removeLostRecords() {
@@ -180,19 +289,39 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
 
     @Override
     public void onBatchesLost(Machine machine, long lastSequence) {
-        int memberId = machine.getData().getMemberId();
+        int memberId = getDiskId(machine);
         // Only this case equals a torn write. After any other loss, the node must fetch its votes from its peers.
         if (machine.hasSyncWatermark() && machine.getData().getObservedSequence() <= lastSequence) {
             for (GroupChecks checks : checksByGroupId.values()) {
                 checks.consensus.revokeUnobservedVotes(memberId, lastSequence).forEach(checks.history::revokeNode);
             }
         }
+        Map<String, Map<Integer, VoterImage>> replicasBefore = collectReplicasByGroupId();
         checksByGroupId.values().forEach(checks -> checks.consensus.rollBackImage(memberId, lastSequence));
-        termChecker.rollBackTerms(memberId, lastSequence);
+        termChecker.rollBackTerms(machine.getName(), lastSequence);
         changeListChecker.recordLostBatches(memberId, lastSequence);
         NavigableMap<Long, ShardMap> maps = Objects.requireNonNull(durableMaps.get(memberId));
         maps.tailMap(lastSequence + 1).clear();
         adoptMap(memberId, Objects.requireNonNull(maps.lastEntry()).getValue(), _ -> true);
+        recordDestruction(memberId, replicasBefore);
+    }
+
+    @Override
+    public Runnable captureDiskState(Machine machine) {
+        int memberId = getDiskId(machine);
+        List<Runnable> restoreImages = checksByGroupId.values().stream()
+                .map(checks -> checks.consensus.captureImages(memberId))
+                .toList();
+        Runnable restoreTerms = termChecker.captureTerms(machine.getName());
+        NavigableMap<Long, ShardMap> maps = new TreeMap<>(Objects.requireNonNull(durableMaps.get(memberId)));
+        return () -> {
+            restoreImages.forEach(Runnable::run);
+            restoreTerms.run();
+            durableMaps.put(memberId, new TreeMap<>(maps));
+            checksByGroupId
+                    .values()
+                    .forEach(checks -> checks.discards.recordReturnedDisk(checks.consensus.listReplicas()));
+        };
     }
 
     private void adoptMap(int memberId, ShardMap shardMap, Predicate<ShardEpochs> shardFilter) {
@@ -211,11 +340,11 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             grantTracker.recordFrame(sender, frame);
             frame.getNodeMessagesList()
                     .forEach(message -> termChecker.checkReportedTerms(
-                            frame.getSenderMemberId(), message.getLeaseReply().getTerms()));
+                            sender.getName(), message.getLeaseReply().getTerms()));
             List<ReplicaMessage> messages = expander.listMessages(frame);
             requestIdChecker.checkFrame(frame, messages);
             for (ReplicaMessage message : messages) {
-                getChecks(message.groupId()).consensus.checkSentMessage(frame.getSenderMemberId(), message);
+                getChecks(message.groupId()).consensus.checkSentMessage(getSenderDiskId(sender, frame), message);
                 if (message instanceof ControlMessage control) {
                     getChecks(message.groupId()).forks.checkSentMessage(frame.getSenderMemberId(), control.content());
                 }
@@ -321,6 +450,14 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         return epochsByShard.stream().anyMatch(epochs -> epochs.getLossCount() > 0);
     }
 
+    /** Returns how many announced entries are not in the surviving history of their group. */
+    public long countLostCommits() {
+        return checksByGroupId.values().stream()
+                .flatMap(checks -> checks.tree.collectNodes().stream())
+                .filter(node -> node.isAnnounced && !node.isDurable && node.entry != null)
+                .count();
+    }
+
     /** Called when the cluster has converged. The entries that have survived a permitted loss must not be lost later. */
     public void recordConvergence() {
         resetsByShard.forEach(ShardResets::recordConvergence);
@@ -364,6 +501,14 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
 
     public void checkEqualChecksums() {
         checksByGroupId.values().forEach(checks -> checks.forks.checkEqualChecksums());
+    }
+
+    /** Checks that each announced entry is on a disk or in a saved copy, unless a fault or a command has destroyed its last copy. */
+    public void checkDiscardedCommits() {
+        collectReplicasByGroupId()
+                .forEach((groupId, replicas) -> getChecks(groupId)
+                        .discards
+                        .checkDiscardedNodes(replicas.values(), savedCopies.listCopies(groupId)));
     }
 
     public void checkQueuesDrained() {
@@ -421,7 +566,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                     new ResponseChecker(groupId, consensus, tree, history, registry),
                     dataOrder,
                     new ResetTokenChecker(groupId),
-                    new ForkChecker(groupId, tree));
+                    new ForkChecker(groupId, tree, consensus::hasPermittedLoss),
+                    new DiscardChecker(groupId, tree));
         });
     }
 }

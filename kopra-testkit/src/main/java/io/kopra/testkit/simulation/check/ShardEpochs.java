@@ -31,6 +31,7 @@ final class ShardEpochs {
 
     private final IntPredicate isForced;
     private final Map<Integer, Integer> sitesByMemberId = new HashMap<>();
+    private final Map<Integer, Integer> memberIdsByAliasId = new HashMap<>();
     private int lossCount;
     private long latestMapVersion;
     private int lostCopySites;
@@ -78,6 +79,13 @@ final class ShardEpochs {
                                 recordsByEpoch.getOrDefault(record.getEpoch(), Shard.getDefaultInstance())))) {
             addRecord(record);
         }
+    }
+
+    /** Follows the member's present disk as {@code aliasId}, since another disk gets its id. Its further votes choose nothing. */
+    void addAlias(int memberId, int aliasId, int site) {
+        memberIdsByAliasId.put(aliasId, memberId);
+        sitesByMemberId.put(aliasId, site);
+        recordsByMemberId.put(aliasId, getAdoptedRecord(memberId));
     }
 
     void recordAdoption(int memberId, long epoch) {
@@ -177,7 +185,9 @@ final class ShardEpochs {
     /** Returns the epoch in which the member votes now, or 0 if it is not a voter in the epoch that it has adopted. */
     long getVotingEpoch(int memberId) {
         Shard record = getAdoptedRecord(memberId);
-        return record.getEpoch() != 0 && isVoter(record, memberId) ? record.getEpoch() : 0;
+        return record.getEpoch() != 0 && isVoter(record, memberIdsByAliasId.getOrDefault(memberId, memberId))
+                ? record.getEpoch()
+                : 0;
     }
 
     /**

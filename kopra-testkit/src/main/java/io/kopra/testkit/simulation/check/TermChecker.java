@@ -19,57 +19,63 @@ import java.util.TreeMap;
 final class TermChecker {
     private record TermKey(int shard, int originSite) {}
 
-    /** By member id and WAL sequence. */
-    private final Map<Integer, NavigableMap<Long, Map<TermKey, Integer>>> durableTerms = new HashMap<>();
+    /** By machine name and WAL sequence. Two branches of the map may give one member id to two machines. */
+    private final Map<String, NavigableMap<Long, Map<TermKey, Integer>>> durableTerms = new HashMap<>();
 
     static int computeOriginSite(Ballot ballot) {
         return (ballot.getSite() - ballot.getTerm()) & 7;
     }
 
     /** Called after {@link #checkAccept} for the batch's records, since a batch does not order them with its terms. */
-    void recordDurableBatch(int memberId, long sequence, WalBatch batch) {
+    void recordDurableBatch(String machineName, long sequence, WalBatch batch) {
         for (MetadataWrite write : batch.getMetadataWritesList()) {
             if (write.getKey().equals(StoreKeys.SHARD_TERMS)) {
-                getVersions(memberId)
+                getVersions(machineName)
                         .put(sequence, expandTable(StoredMessages.parseMessage(TermTable.parser(), write.getValue())));
             }
         }
     }
 
-    /** The member's disk has lost the batches after {@code lastSequence}. */
-    void rollBackTerms(int memberId, long lastSequence) {
-        getVersions(memberId).tailMap(lastSequence + 1).clear();
+    /** The machine's disk has lost the batches after {@code lastSequence}. */
+    void rollBackTerms(String machineName, long lastSequence) {
+        getVersions(machineName).tailMap(lastSequence + 1).clear();
     }
 
-    void checkAccept(int memberId, int shard, Ballot ballot) {
-        int durableTerm = getDurableTerm(memberId, new TermKey(shard, computeOriginSite(ballot)));
+    /** Returns an action that gives the machine its present terms again. */
+    Runnable captureTerms(String machineName) {
+        NavigableMap<Long, Map<TermKey, Integer>> versions = new TreeMap<>(getVersions(machineName));
+        return () -> durableTerms.put(machineName, new TreeMap<>(versions));
+    }
+
+    void checkAccept(String machineName, int shard, Ballot ballot) {
+        int durableTerm = getDurableTerm(machineName, new TermKey(shard, computeOriginSite(ballot)));
         requireTrue(
                 ballot.getTerm() >= durableTerm,
                 "promise kept",
-                "Member %d accepts term %d in shard %d after it promised term %d",
-                memberId,
+                "%s accepts term %d in shard %d after it promised term %d",
+                machineName,
                 ballot.getTerm(),
                 shard,
                 durableTerm);
     }
 
-    void checkReportedTerms(int memberId, TermTable table) {
+    void checkReportedTerms(String machineName, TermTable table) {
         expandTable(table)
                 .forEach((key, term) -> requireTrue(
-                        term <= getDurableTerm(memberId, key),
+                        term <= getDurableTerm(machineName, key),
                         "vote before sync",
-                        "Member %d reports term %d for %s, which is not durable",
-                        memberId,
+                        "%s reports term %d for %s, which is not durable",
+                        machineName,
                         term,
                         key));
     }
 
-    private int getDurableTerm(int memberId, TermKey key) {
-        return getVersions(memberId).lastEntry().getValue().getOrDefault(key, 0);
+    private int getDurableTerm(String machineName, TermKey key) {
+        return getVersions(machineName).lastEntry().getValue().getOrDefault(key, 0);
     }
 
-    private NavigableMap<Long, Map<TermKey, Integer>> getVersions(int memberId) {
-        return durableTerms.computeIfAbsent(memberId, _ -> new TreeMap<>(Map.of(0L, Map.of())));
+    private NavigableMap<Long, Map<TermKey, Integer>> getVersions(String machineName) {
+        return durableTerms.computeIfAbsent(machineName, _ -> new TreeMap<>(Map.of(0L, Map.of())));
     }
 
     private static Map<TermKey, Integer> expandTable(TermTable table) {

@@ -8,6 +8,7 @@ import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.LogId;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** One voter's durable state for one group, rebuilt from its WAL records. */
 final class VoterImage {
@@ -22,6 +23,10 @@ final class VoterImage {
     HistoryNode committedNode;
 
     boolean hasRows = true;
+
+    /** The state of the last rows that the voter has dropped since a fault or a command last permitted a loss. */
+    @Nullable
+    HistoryNode droppedRowsNode;
 
     /** A fault has altered the rows, so the voter may drop them although retention counts on it. */
     boolean hasAlteredRows;

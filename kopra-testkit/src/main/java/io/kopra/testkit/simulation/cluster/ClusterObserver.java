@@ -19,7 +19,16 @@ public interface ClusterObserver {
     /** A recovery has found that the batches after {@code lastSequence} are gone, and their sequences will be used again. */
     default void onBatchesLost(Machine machine, long lastSequence) {}
 
-    default void onDisksWiped(int memberId) {}
+    /**
+     * Called before {@link #onBatchesLost}. If a fault puts the lost batches back, the returned action runs after the loss
+     * of those that have replaced them.
+     */
+    default Runnable captureDiskState(Machine machine) {
+        return () -> {};
+    }
+
+    /** The machine is about to lose all its data, and its member id. */
+    default void onDisksWiped(Machine machine, WipeCause cause) {}
 
     /** Called before any node can act on the loss. */
     default void onLossPermitted(PermittedLoss loss) {}
@@ -29,6 +38,9 @@ public interface ClusterObserver {
 
     /** Such a command has taken effect, and no read has returned its token yet. */
     default void onResetCommitted(int shard) {}
+
+    /** The node's status says that no peer has the current rows of some group, and the operator is about to act on that. */
+    default void onLostRowsReported(Machine machine) {}
 
     default void onCallSubmitted(Machine machine, Call call) {}
 

@@ -1,6 +1,9 @@
 package io.kopra.testkit.simulation.cluster;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
@@ -19,7 +22,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Derives each {@link PermittedLoss} from the injected disk faults and the operator's commands. No node can cause one. */
+/** Derives each {@link PermittedLoss} from the injected disk faults and the operator's commands. A node causes one only by a {@link WipeCause#EXCUSED_SET_ASIDE}. */
 final class LossTracker {
     private final SimulatedCluster cluster;
     private final Set<Integer> declaredLostIds = new HashSet<>();
@@ -27,6 +30,13 @@ final class LossTracker {
     private final Set<Integer> requestedRecoveries = new HashSet<>();
 
     private final Set<Integer> shardsWithPermittedLoss = new HashSet<>();
+    /** The members that have set their data aside by their own decision. */
+    private final Set<Integer> setAsideIds = new HashSet<>();
+    /** By shard, those of {@link #setAsideIds} that were its sources at a {@code recover}. */
+    private final SetMultimap<Integer, Integer> setAsideSourceIds = HashMultimap.create();
+    /** The members that a forced start may have skipped. */
+    private final Set<Integer> skippableIds = new HashSet<>();
+
     private boolean hasRecoveryCommand;
 
     LossTracker(SimulatedCluster cluster) {
@@ -37,19 +47,32 @@ final class LossTracker {
         return shardsWithPermittedLoss.contains(shard);
     }
 
+    boolean hasRolledBackSource(Shard record) {
+        return collectSourceIds(record).stream()
+                .flatMap(memberId -> findDisk(memberId).stream())
+                .anyMatch(data -> !data.isIntact());
+    }
+
     /** Called before {@code machine} handles {@code change}. */
     void recordCommand(Machine machine, MembershipChange change) {
         MachineData data = machine.getData();
         if (change.hasForceStart()) {
             requestResets(data);
+            data.getShardMap().getMembersList().stream()
+                    .map(Member::getMemberId)
+                    .filter(id -> id != data.getMemberId())
+                    .forEach(skippableIds::add);
             visitShards(data.getShardMap(), data.getMemberId(), (shard, record) -> {
                 if (ShardRecords.countSources(record, this::holdsAllVotes) < record.getMemberIdsCount()) {
-                    permitLoss(Cause.FORCED_START, shard, record, listMajorities(record, data.getMemberId()));
+                    permitLoss(Cause.FORCED_START, shard, record, listRunnableMajorities(record, data.getMemberId()));
                 }
             });
         } else if (change.hasSelectMap()) {
             ShardMap ownMap = machine.getShardMap();
             boolean hasConflict = ownMap != null && MapConflicts.haveConflict(ownMap, change.getSelectMap());
+            if (hasConflict) {
+                data.recordConflictingSelection();
+            }
             for (int shard = 0; shard < data.getShardMap().getShardsCount(); shard++) {
                 Shard record = change.getSelectMap().getShards(shard);
                 cluster.getObserver().onResetRequested(shard);
@@ -74,6 +97,7 @@ final class LossTracker {
                 Shard record = data.getShardMap().getShards(shard);
                 cluster.getObserver().onResetRequested(shard);
                 requestedRecoveries.add(shard);
+                setAsideSourceIds.putAll(shard, Sets.intersection(collectSourceIds(record), setAsideIds));
                 permitRecovery(shard, record.toBuilder().setIsRecovering(true).build());
             }
         }
@@ -98,17 +122,37 @@ final class LossTracker {
                     && !previous.getShards(shard).getIsRecovering()
                     && ShardRecords.countSources(record, sourceId -> sourceId == memberId) > 0) {
                 permitRecovery(shard, record);
-            } else if (givesUpSkippedSource(previous.getShards(shard), record)
+            } else if (givesUpSkippedSource(previous.getShards(shard), record, adopted)
                     && collectSourceIds(record).contains(memberId)) {
-                permitLoss(Cause.FORCED_START, shard, record, List.of(collectSourceIds(record)));
+                permitLoss(Cause.EVICTION, shard, record, List.of(collectSourceIds(record)));
             }
         }
     }
 
-    /** Returns whether {@code after} has fewer sources, while one of them is forced to start with an old disk. */
-    private boolean givesUpSkippedSource(Shard before, Shard after) {
+    /** Returns whether {@code after} lacks a source that {@code adopted} has evicted, while another is forced to start with an old disk. */
+    private boolean givesUpSkippedSource(Shard before, Shard after, ShardMap adopted) {
         return ShardRecords.countSources(after, _ -> true) < ShardRecords.countSources(before, _ -> true)
+                && ShardRecords.countSources(before, id -> ShardRecords.isEvicted(adopted, id)) > 0
                 && ShardRecords.countSources(after, id -> cluster.isForcedToStart(id) && isRolledBack(id)) > 0;
+    }
+
+    /** Returns whether {@code recover} has named the member, or a map has evicted it after another's {@code force-start}. */
+    boolean isGivenUp(int memberId) {
+        return declaredLostIds.contains(memberId)
+                || (skippableIds.contains(memberId)
+                        && ShardRecords.isEvicted(cluster.getMembership().getLatestMap(), memberId));
+    }
+
+    /** Called after the member's disk, which had {@code diskMap}, has become empty. */
+    void recordWipedDisk(int memberId, ShardMap diskMap, WipeCause cause) {
+        if (cause == WipeCause.SET_ASIDE) {
+            setAsideIds.add(memberId);
+        } else {
+            setAsideIds.remove(memberId);
+        }
+        if (cause.excusesLoss()) {
+            recordLostVotes(memberId, diskMap, false);
+        }
     }
 
     /** Called after the member's disk, which has or had {@code diskMap}, has been wiped or found to lack batches. */
@@ -119,7 +163,7 @@ final class LossTracker {
                         isRolledBack(memberId) ? Cause.MAJORITY_ROLLBACK : Cause.RECOVERY,
                         shard,
                         record,
-                        listRecoverySources(record));
+                        listRecoverySources(shard, record));
             } else if (isMemorySnapshot) {
                 permitLoss(Cause.MEMORY_SNAPSHOT, shard, record, listMajorities(record, memberId));
             } else if (ShardRecords.countSources(record, this::holdsAllVotes) < ShardRecords.getMajority(record)
@@ -164,11 +208,12 @@ final class LossTracker {
     }
 
     private void permitRecovery(int shard, Shard record) {
-        permitLoss(Cause.RECOVERY, shard, record, listRecoverySources(record));
+        permitLoss(Cause.RECOVERY, shard, record, listRecoverySources(shard, record));
     }
 
-    private List<Set<Integer>> listRecoverySources(Shard record) {
-        return List.of(Sets.difference(collectSourceIds(record), declaredLostIds));
+    private List<Set<Integer>> listRecoverySources(int shard, Shard record) {
+        return List.of(
+                Sets.union(Sets.difference(collectSourceIds(record), declaredLostIds), setAsideSourceIds.get(shard)));
     }
 
     private void permitLoss(Cause cause, int shard, Shard record, List<Set<Integer>> memberSets) {
@@ -179,8 +224,8 @@ final class LossTracker {
                     .ifPresent(data -> incarnations.put(memberId, data.getIncarnation()));
         }
         List<Set<Integer>> survivorSets = memberSets.stream()
-                .<Set<Integer>>map(memberIds ->
-                        new TreeSet<>(Sets.filter(memberIds, id -> findDisk(id).isPresent())))
+                .<Set<Integer>>map(memberIds -> new TreeSet<>(
+                        Sets.filter(memberIds, id -> findDisk(id).isPresent() || setAsideIds.contains(id))))
                 .toList();
         shardsWithPermittedLoss.add(shard);
         PermittedLoss loss = new PermittedLoss(cause, shard, survivorSets, incarnations);
@@ -190,6 +235,16 @@ final class LossTracker {
         }
         cluster.getObserver().onNotice(loss.toString());
         cluster.getObserver().onLossPermitted(loss);
+    }
+
+    /** A majority with an empty member cannot serve, so it excuses nothing while another majority can. */
+    private List<Set<Integer>> listRunnableMajorities(Shard record, int memberId) {
+        List<Set<Integer>> majorities = listMajorities(record, memberId);
+        List<Set<Integer>> runnableMajorities = majorities.stream()
+                .filter(memberIds ->
+                        memberIds.stream().allMatch(id -> findDisk(id).isPresent()))
+                .toList();
+        return runnableMajorities.isEmpty() ? majorities : runnableMajorities;
     }
 
     private static List<Set<Integer>> listMajorities(Shard record, int memberId) {

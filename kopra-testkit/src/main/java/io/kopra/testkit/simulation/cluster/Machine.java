@@ -285,6 +285,7 @@ public final class Machine {
     public void deliverFrame(Frame frame) {
         runOnNode(node -> {
             cluster.getObserver().onFrameDelivered(this, frame);
+            data.recordDeliveredFrame(frame);
             node.receiveFrame(frame);
         });
     }

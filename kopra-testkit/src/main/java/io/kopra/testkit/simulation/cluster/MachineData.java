@@ -5,10 +5,13 @@ import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.SyncWatermark;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.WalBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,15 +20,21 @@ import org.jspecify.annotations.Nullable;
  * false one, and tells the observers which batches a node that keeps its member id has lost.
  */
 public final class MachineData {
+    /** One sequence of WAL batches. A loss of batches ends it, and sets these fields. */
+    private static final class WalHistory {
+        List<WalBatch> batches = List.of();
+        Runnable restoreObservers = () -> {};
+    }
+
     /** A crash-consistent copy of the disks. */
     public static final class Backup {
         private final int memberId;
-        private final int lossCount;
+        private final WalHistory history;
         private final Runnable restoreDisk;
         private final Runnable restoreStore;
 
-        private Backup(int memberId, int lossCount, Hardware hardware) {
-            this.lossCount = lossCount;
+        private Backup(int memberId, WalHistory history, Hardware hardware) {
+            this.history = history;
             this.memberId = memberId;
             Runnable restoreFiles = hardware.disk.copyFiles();
             int clusterVersion = hardware.clusterVersion;
@@ -56,10 +65,22 @@ public final class MachineData {
     /** The run id that the disk had when it lost batches, until a later run has verified the disk. */
     private @Nullable Long unverifiedRunId;
 
+    /** The last delivered frame that has a map attached. */
+    private Frame lastMapFrame = Frame.getDefaultInstance();
+
     private boolean isRestoredWithMemory;
     private boolean mayBeEvicted;
+    /** An operator has selected a map that conflicts with the one on this disk. */
+    private boolean isGivenUp;
+
     private Condition condition = Condition.INTACT;
-    private int lossCount;
+    /** The earlier histories of this member id. */
+    private final List<WalHistory> lostHistories = new ArrayList<>();
+
+    private WalHistory history = new WalHistory();
+    /** The lost history that a fault has put back on the disks, until a recovery has read it. */
+    private @Nullable WalHistory returnedHistory;
+
     private long observedSequence;
 
     /** From sequence 1 on. */
@@ -109,6 +130,10 @@ public final class MachineData {
         return observedSequence;
     }
 
+    void recordDeliveredFrame(Frame frame) {
+        lastMapFrame = frame.hasShardMap() ? frame : lastMapFrame;
+    }
+
     void recordObservedSync(long sequence) {
         observedSequence = sequence;
     }
@@ -118,7 +143,7 @@ public final class MachineData {
     }
 
     public Backup createBackup() {
-        return new Backup(getMemberId(), lossCount, machine.getHardware());
+        return new Backup(getMemberId(), Objects.requireNonNullElse(returnedHistory, history), machine.getHardware());
     }
 
     public Snapshot createSnapshot() {
@@ -128,40 +153,61 @@ public final class MachineData {
 
     /** Returns false if {@link #restoreBackup} would wipe the disks instead. */
     public boolean canRestore(Backup backup) {
-        // A copy from before an earlier loss would bring lost batches back, which the observers cannot follow.
-        return backup.memberId == getMemberId() && backup.lossCount == lossCount && getMemberId() != 0;
+        return canRestoreAnyHistory(backup) && backup.history.equals(history);
+    }
+
+    /** Returns whether {@code backup} is a copy of this member, from before or after its earlier losses of batches. */
+    public boolean canRestoreAnyHistory(Backup backup) {
+        return backup.memberId == getMemberId()
+                && (backup.history.equals(history) || lostHistories.contains(backup.history))
+                && getMemberId() != 0;
     }
 
     /** Each of these faults stops the process until the returned action runs. */
     public Runnable wipeDisks() {
+        return wipeDisks(WipeCause.FAULT);
+    }
+
+    private Runnable wipeDisks(WipeCause cause) {
         Runnable release = machine.killProcess();
         int memberId = getMemberId();
+        if (memberId != 0) {
+            cluster.getObserver().onDisksWiped(machine, cause);
+        }
         ShardMap lostMap = shardMap;
         emptyDisks.restoreDisk.run();
         emptyDisks.restoreStore.run();
         nodeRecord = NodeRecord.getDefaultInstance();
         condition = Condition.INTACT;
-        lossCount = 0;
+        isGivenUp = false;
+        lostHistories.clear();
+        history = new WalHistory();
+        returnedHistory = null;
         observedSequence = 0;
         durableBatches.clear();
         shardMap = ShardMap.getDefaultInstance();
         unverifiedRunId = null;
         if (memberId != 0) {
             cluster.getMembership().recordLoss(memberId, machine.getSite());
-            cluster.getObserver().onDisksWiped(memberId);
-            cluster.getLossTracker().recordLostVotes(memberId, lostMap, false);
+            cluster.getLossTracker().recordWipedDisk(memberId, lostMap, cause);
         }
         return release;
     }
 
     /** With {@code keepsWatermark}, the host does not reboot. */
     public Runnable restoreBackup(Backup backup, boolean keepsWatermark) {
-        if (!canRestore(backup)) {
+        return canRestore(backup) ? restoreAnyHistory(backup, keepsWatermark) : wipeDisks();
+    }
+
+    /** Like {@link #restoreBackup}, and also brings back batches that an earlier fault has removed. */
+    public Runnable restoreAnyHistory(Backup backup, boolean keepsWatermark) {
+        if (!canRestoreAnyHistory(backup)) {
             return wipeDisks();
         }
         return tamperWithDisks(keepsWatermark, () -> {
             backup.restoreDisk.run();
             backup.restoreStore.run();
+            returnedHistory = backup.history.equals(history) ? null : backup.history;
         });
     }
 
@@ -184,6 +230,10 @@ public final class MachineData {
     /** For a script that gives an empty node a member id whose data it does not have. */
     public void allowLossReport() {
         condition = Condition.MAY_REPORT_LOSS;
+    }
+
+    void recordConflictingSelection() {
+        isGivenUp = true;
     }
 
     /** Lets the node set its intact data aside once a map has given its member up, as after a forced start of a peer. */
@@ -215,13 +265,17 @@ public final class MachineData {
 
     /** Compares a recovery with the batches that were durable, and records the unsynced ones that it has kept. */
     void checkRecovery(SortedMap<Long, WalBatch> replayedBatches, long recoveredSequence) {
+        boolean hasReturnedHistory = returnedHistory != null;
+        if (returnedHistory != null) {
+            switchHistory(returnedHistory);
+        }
         // A restored copy may hold an unsynced batch under the sequence that the node later gave to another one.
         long keptCount = replayedBatches.headMap(durableBatches.size() + 1L).entrySet().stream()
                 .filter(batch -> !batch.getValue().equals(durableBatches.get((int) (batch.getKey() - 1))))
                 .mapToLong(batch -> batch.getKey() - 1)
                 .findFirst()
                 .orElse(recoveredSequence);
-        if (keptCount < durableBatches.size()) {
+        if (keptCount < durableBatches.size() || hasReturnedHistory) {
             Violation.requireTrue(
                     condition == Condition.TAMPERED,
                     "WAL durability",
@@ -229,11 +283,11 @@ public final class MachineData {
                     machine,
                     keptCount,
                     durableBatches.size());
-            discardBatchesAfter((int) keptCount);
+            discardBatchesAfter((int) Math.min(keptCount, durableBatches.size()));
         }
         replayedBatches.forEach(this::recordDurableBatch);
         observedSequence = recoveredSequence;
-        if (lossCount > 0) {
+        if (!lostHistories.isEmpty()) {
             condition = Condition.MAY_REPORT_LOSS;
         } else if (condition == Condition.TAMPERED) {
             condition = Condition.INTACT;
@@ -241,12 +295,31 @@ public final class MachineData {
         }
     }
 
+    /** Replaces the durable batches with all those of {@code returned}. */
+    private void switchHistory(WalHistory returned) {
+        int firstDifferentIndex = Arrays.mismatch(durableBatches.toArray(), returned.batches.toArray());
+        endHistory();
+        cluster.getObserver()
+                .onBatchesLost(machine, firstDifferentIndex < 0 ? durableBatches.size() : firstDifferentIndex);
+        durableBatches.clear();
+        durableBatches.addAll(returned.batches);
+        returned.restoreObservers.run();
+        returnedHistory = null;
+    }
+
+    private void endHistory() {
+        history.batches = List.copyOf(durableBatches);
+        history.restoreObservers = cluster.getObserver().captureDiskState(machine);
+        lostHistories.add(history);
+        history = new WalHistory();
+    }
+
     private void discardBatchesAfter(int keptCount) {
         if (keptCount == 0) {
             wipeDisks().run();
             throw new NodeProcess.Killed();
         }
-        lossCount++;
+        endHistory();
         durableBatches.subList(keptCount, durableBatches.size()).clear();
         durableBatches.stream().filter(WalBatch::hasNodeRecord).forEach(batch -> nodeRecord = batch.getNodeRecord());
         durableBatches.forEach(
@@ -258,12 +331,33 @@ public final class MachineData {
 
     /** Sets the data aside and restarts the node, as the server does. */
     void handleDataLoss(String reason) {
+        discardData(classifySetAside(), "sets its data aside", reason);
+    }
+
+    /** Like {@link #handleDataLoss}, when the storage engine cannot read the disk. */
+    void handleDataDamage(String reason) {
+        discardData(WipeCause.FAULT, "sets its data aside", reason);
+    }
+
+    /** Deletes the data of a removed member and restarts the node, as the server does. */
+    void handleRemoval(String reason) {
+        discardData(WipeCause.DELETION, "deletes its data", reason);
+    }
+
+    private WipeCause classifySetAside() {
+        if (isGivenUp || cluster.getLossTracker().isGivenUp(getMemberId())) {
+            return WipeCause.COMMAND;
+        }
+        return isIntact() || cluster.countsAllDisks() ? WipeCause.SET_ASIDE : WipeCause.EXCUSED_SET_ASIDE;
+    }
+
+    private void discardData(WipeCause cause, String action, String reason) {
         if (isIntact() && !isRetired() && !isEvicted()) {
             throw new Violation(
                     "false data loss", "%s reports a loss although its disk is intact: %s".formatted(machine, reason));
         }
-        cluster.getObserver().onNotice("%s sets its data aside: %s".formatted(machine, reason));
-        wipeDisks().run();
+        cluster.getObserver().onNotice("%s %s: %s (%s)".formatted(machine, action, reason, cause));
+        wipeDisks(cause).run();
     }
 
     /** After a loss of maps, another node may have this member id. */
@@ -272,7 +366,7 @@ public final class MachineData {
         return mayBeEvicted
                 && (member == null
                         || member.getIsAbandoned()
-                        || cluster.getMembership().wasEvictedInAnyBranch(getMemberId())
+                        || cluster.getMembership().isEvictedByAttachedMap(lastMapFrame, getMemberId())
                         || !cluster.getMachine(member).equals(machine));
     }
 

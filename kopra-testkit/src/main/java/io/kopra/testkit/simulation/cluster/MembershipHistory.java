@@ -9,6 +9,7 @@ import com.google.common.collect.MapMaker;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeBasedTable;
 import com.google.protobuf.ByteString;
+import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.StoredMessages;
@@ -90,12 +91,13 @@ public final class MembershipHistory {
         return !preLossMaps.isEmpty();
     }
 
-    /** Returns whether maps may have branched, and one has given the member up. Any branch may be the one that is kept. */
-    boolean wasEvictedInAnyBranch(int memberId) {
+    /** Returns whether maps may have branched, and the one that is attached to {@code frame} has given the member up. */
+    boolean isEvictedByAttachedMap(Frame frame, int memberId) {
+        ShardMap shardMap = mapsByVersionAndBranch.get(frame.getShardMapVersion(), frame.getShardMapBranchId());
         return hasPermittedMapLoss()
-                && mapsByVersionAndBranch.values().stream()
-                        .anyMatch(shardMap ->
-                                memberId <= shardMap.getLastMemberId() && ShardRecords.isEvicted(shardMap, memberId));
+                && shardMap != null
+                && memberId <= shardMap.getLastMemberId()
+                && ShardRecords.isEvicted(shardMap, memberId);
     }
 
     boolean mayBeLost(ShardMap shardMap) {
@@ -150,16 +152,15 @@ public final class MembershipHistory {
                 .toList();
     }
 
-    /** Returns whether a majority of some shard's sites have lost their data there, or have not yet copied it again. */
-    public boolean hasShardWithWipedMajority() {
-        return getLatestMap().getShardsList().stream()
-                .anyMatch(shard -> IntStream.range(0, shard.getMemberIdsCount())
-                                .filter(site -> lostMemberSites.containsKey(shard.getMemberIds(site))
-                                        || (lostMemberSites.containsValue(site)
-                                                && (ShardRecords.findJoin(shard, site) != null
-                                                        || ShardRecords.findBackfill(shard, site) != null)))
-                                .count()
-                        >= ShardRecords.getMajority(shard));
+    /** Returns whether a majority of the shard's sites have lost their data there, or have not yet copied it again. */
+    boolean hasWipedMajority(Shard shard) {
+        return IntStream.range(0, shard.getMemberIdsCount())
+                        .filter(site -> lostMemberSites.containsKey(shard.getMemberIds(site))
+                                || (lostMemberSites.containsValue(site)
+                                        && (ShardRecords.findJoin(shard, site) != null
+                                                || ShardRecords.findBackfill(shard, site) != null)))
+                        .count()
+                >= ShardRecords.getMajority(shard);
     }
 
     /** Returns whether a majority of the sites would still hold all their data after a loss in {@code site}. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.environment.DataLossHandler;
 import io.kopra.core.environment.Environment;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.MemoryPool;
@@ -92,10 +93,7 @@ final class NodeProcess implements Workers {
                     this,
                     (_, _, onAdmitted, onRefused) -> admitForwardedCall(onAdmitted, onRefused),
                     memory,
-                    reason -> {
-                        machine.getData().handleDataLoss(reason);
-                        throw new Killed();
-                    });
+                    new MachineDataLossHandler());
             node = new Node(nodeSettings, environment, new SimulatedProcedures(cluster, machine, this));
             scheduleIteration();
         });
@@ -172,7 +170,7 @@ final class NodeProcess implements Workers {
         } catch (UnsupportedVersionException refusal) {
             machine.handleUnsupportedVersion(String.valueOf(refusal.getMessage()));
         } catch (DataDamageException damage) {
-            machine.getData().handleDataLoss(damage.toString());
+            machine.getData().handleDataDamage(damage.toString());
         } catch (RuntimeException | InvariantViolationError failure) {
             throw new Violation("node failure", machine + ": " + Throwables.getStackTraceAsString(failure));
         }
@@ -228,6 +226,20 @@ final class NodeProcess implements Workers {
         return random.drawLogUniform(
                         MIN_WAKE_NANOS, cluster.getSettings().latency().maxWorkerNanos())
                 + hardware.slowWorkers.drawDelayNanos(random);
+    }
+
+    private final class MachineDataLossHandler implements DataLossHandler {
+        @Override
+        public void accept(String reason) {
+            machine.getData().handleDataLoss(reason);
+            throw new Killed();
+        }
+
+        @Override
+        public void handleRemoval(String reason) {
+            machine.getData().handleRemoval(reason);
+            throw new Killed();
+        }
     }
 
     private final class MachineNetwork implements Network {

@@ -37,8 +37,16 @@ public final class ObserverList implements ClusterObserver {
     }
 
     @Override
-    public void onDisksWiped(int memberId) {
-        observers.forEach(observer -> observer.onDisksWiped(memberId));
+    public Runnable captureDiskState(Machine machine) {
+        List<Runnable> restoreActions = observers.stream()
+                .map(observer -> observer.captureDiskState(machine))
+                .toList();
+        return () -> restoreActions.forEach(Runnable::run);
+    }
+
+    @Override
+    public void onDisksWiped(Machine machine, WipeCause cause) {
+        observers.forEach(observer -> observer.onDisksWiped(machine, cause));
     }
 
     @Override
@@ -54,6 +62,11 @@ public final class ObserverList implements ClusterObserver {
     @Override
     public void onResetCommitted(int shard) {
         observers.forEach(observer -> observer.onResetCommitted(shard));
+    }
+
+    @Override
+    public void onLostRowsReported(Machine machine) {
+        observers.forEach(observer -> observer.onLostRowsReported(machine));
     }
 
     @Override

@@ -18,6 +18,8 @@ public record PermittedLoss(
         MAJORITY_ROLLBACK,
         /** {@code kopra node force-start}, while a voter lacks votes. */
         FORCED_START,
+        /** A map gives up a member that such a forced start has skipped, with the entries that only that member has held. */
+        EVICTION,
         /** {@code kopra node recover}, or a further loss of a disk during that recovery. */
         RECOVERY,
         /** {@code kopra node select-map}, in a shard whose sources differ between the two maps. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** The machines of one run, and what they share. */
 public final class SimulatedCluster {
@@ -36,6 +37,7 @@ public final class SimulatedCluster {
     private final LossTracker lossTracker = new LossTracker(this);
     private final Set<Machine> retiringMachines = new HashSet<>();
     private long jobDelayNanos;
+    private boolean countsAllDisks;
 
     public SimulatedCluster(ClusterSettings settings, SeededRandom random) {
         this(settings, random, SupportedVersions.BUILD);
@@ -101,6 +103,28 @@ public final class SimulatedCluster {
     public boolean hasPermittedLoss(String groupId) {
         return membership.hasPermittedMapLoss()
                 || lossTracker.hasPermittedLoss(Shards.computeShard(groupId, initialShardMap.getShardsCount()));
+    }
+
+    /** Returns whether a shard that {@code machine} stores has an old disk or a wiped majority. */
+    public boolean hasLostDisksInShardsOf(Machine machine) {
+        MachineData data = machine.getData();
+        return IntStream.range(0, data.getShardMap().getShardsCount()).anyMatch(shard -> {
+            Shard record = data.getShardMap().getShards(shard);
+            return ShardRecords.isStoredBy(record, machine.getSite(), data.getMemberId())
+                    && (lossTracker.hasRolledBackSource(record) || membership.hasWipedMajority(record));
+        });
+    }
+
+    /**
+     * Sets whether two kinds of disks count as holders of commits, which known issues lose: a {@link
+     * WipeCause#EXCUSED_SET_ASIDE}, and the disk of a member that is no source of the shard, such as a learner.
+     */
+    public void setCountsAllDisks(boolean countsAllDisks) {
+        this.countsAllDisks = countsAllDisks;
+    }
+
+    public boolean countsAllDisks() {
+        return countsAllDisks;
     }
 
     public SupportedVersions getInitialBuild() {

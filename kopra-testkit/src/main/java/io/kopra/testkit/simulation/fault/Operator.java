@@ -19,7 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 
 /** Runs the {@code kopra node} commands {@code select-map}, {@code recover} and {@code force-start} when they are needed, under their preconditions. */
-final class Operator {
+public final class Operator {
     private static final int POLL_INTERVAL_LEASES = 2;
     /** A node may leave a conflicting branch by itself within this many polls. */
     private static final int CONFLICT_POLL_COUNT = 5;
@@ -27,12 +27,12 @@ final class Operator {
     private final SimulatedCluster cluster;
     private int conflictCount;
 
-    Operator(SimulatedCluster cluster) {
+    public Operator(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
 
     /** Polls until the run ends. */
-    void pollCluster() {
+    public void pollCluster() {
         cluster.getScheduler()
                 .scheduleAfter(POLL_INTERVAL_LEASES * cluster.getSettings().getLeaseNanos(), this::pollCluster);
         if (cluster.getMachines().stream()
@@ -50,12 +50,11 @@ final class Operator {
     private void forceStartIfRowsAreLost(Machine machine) {
         if (Objects.requireNonNull(machine.getStatus()).getWaitingReason().contains("no peer has the current rows")) {
             Violation.requireTrue(
-                    cluster.getMachines().stream()
-                                    .anyMatch(other -> !other.getData().isIntact())
-                            || cluster.getMembership().hasShardWithWipedMajority(),
+                    cluster.hasLostDisksInShardsOf(machine),
                     "false data loss",
-                    "%s reports lost rows although no disk is old and no shard has lost a majority of its disks",
+                    "%s reports lost rows, although none of its shards has an old disk or has lost a majority of its disks",
                     machine);
+            cluster.getObserver().onLostRowsReported(machine);
             cluster.getObserver().onNotice("The operator forces the start of " + machine);
             cluster.getMachines().forEach(other -> other.getData().allowEviction());
             machine.changeMembership(

@@ -20,8 +20,12 @@ import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.SavedCopyRecord;
+import io.kopra.core.proto.SavedPage;
+import io.kopra.core.proto.ScrubRecord;
 import io.kopra.core.proto.Skip;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.replica.StoreKeys;
@@ -32,6 +36,7 @@ import io.kopra.testkit.simulation.cluster.PermittedLoss;
 import io.kopra.testkit.simulation.cluster.PermittedLoss.Cause;
 import io.kopra.testkit.simulation.cluster.SeededRandom;
 import io.kopra.testkit.simulation.cluster.SimulatedCluster;
+import io.kopra.testkit.simulation.cluster.WipeCause;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import io.kopra.testkit.simulation.workload.Ledger;
@@ -43,6 +48,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Feeds the checker invalid histories of three voters after a permitted loss. Members 1 and 2 are the full replicas. */
 class LostHistoryCheckTest {
@@ -281,6 +288,123 @@ class LostHistoryCheckTest {
         assertViolates("reset token", () -> answerRequest(read, response.clearResetToken()));
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"FAULT", "COMMAND"})
+    void acceptsTheLossOfRowsThatAFaultOrACommandHasDestroyed(WipeCause cause) {
+        List.of(1, 2).forEach(memberId -> checker.onDisksWiped(getMachine(memberId), cause));
+        startRecovery(3);
+        installEmptyRows();
+
+        checker.checkDiscardedCommits();
+    }
+
+    @Test
+    void rejectsARecoveryThatEmptiesAGroupWhoseRowsANodeHasSetAside() {
+        checker.onDisksWiped(getMachine(1), WipeCause.FAULT);
+        checker.onDisksWiped(getMachine(2), WipeCause.SET_ASIDE);
+        startRecovery(2, 3);
+
+        assertViolates("unsaved commit", checker::checkDiscardedCommits);
+        assertViolates("lost commit", this::installEmptyRows);
+    }
+
+    @Test
+    void rejectsTheDeletionOfTheLastDiskWithACommit() {
+        checker.onDisksWiped(getMachine(1), WipeCause.DELETION);
+
+        assertViolates("deleted disk", () -> checker.onDisksWiped(getMachine(2), WipeCause.DELETION));
+    }
+
+    @Test
+    void requiresACompleteSavedCopyOfTheDiscardedSideOfAFork() {
+        forkHistory(Cause.FORCED_START);
+        checker.checkDiscardedCommits();
+        syncRecord(2, GroupRecord.newBuilder().setReset(Skip.getDefaultInstance()));
+        assertViolates("unsaved commit", checker::checkDiscardedCommits);
+
+        saveCopy(1, first, SavedCopyRecord.Stage.REPORTED);
+        saveCopy(2, lost, SavedCopyRecord.Stage.INCOMPLETE);
+        assertViolates("unsaved commit", checker::checkDiscardedCommits);
+
+        saveCopy(3, lost, SavedCopyRecord.Stage.REPORTED);
+        checker.checkDiscardedCommits();
+    }
+
+    @Test
+    void rejectsTheLossOfRowsThatASurvivorHasDroppedBeforeAnEviction() {
+        permitLoss(Cause.FORCED_START, Set.of(1, 3));
+        syncRecord(1, GroupRecord.newBuilder().setStablePosition(1).setDropsRows(true));
+        permitLoss(Cause.EVICTION, Set.of(1, 3));
+        adoptRecovery();
+
+        assertViolates("lost commit", this::installEmptyRows);
+    }
+
+    @Test
+    void rejectsASecondRecoveredStateAfterTheFirstWasServed() {
+        startRecovery(3);
+        installEmptyRows();
+        answerRequest(
+                Request.newBuilder().setRead(Ledger.createRead(Consistency.CURRENT)),
+                createReadResponse(empty).setPosition(3).setHistoryId(-1));
+        checker.onBatchesLost(getMachine(3), lastSequence - 2);
+        syncRecord(3, GroupRecord.newBuilder().setSkip(Skip.newBuilder().setPosition(2)));
+
+        assertViolates(
+                "lost commit",
+                () -> syncRecord(
+                        3,
+                        GroupRecord.newBuilder()
+                                .setDropsRows(true)
+                                .setInstalledState(GroupState.newBuilder().setHistoryId(-2))));
+    }
+
+    @Test
+    void rejectsAReportOfLostRowsWhileASourceHasThem() {
+        checker.onDisksWiped(getMachine(1), WipeCause.FAULT);
+        syncRecord(
+                3,
+                GroupRecord.newBuilder().addLearnedEntries(createEntry(first)).setStablePosition(1));
+        assertViolates("false data loss", () -> checker.onLostRowsReported(getMachine(3)));
+
+        checker.onDisksWiped(getMachine(2), WipeCause.FAULT);
+        checker.onLostRowsReported(getMachine(3));
+    }
+
+    @Test
+    void rejectsADivergenceAndAForkInAShardWithoutAPermittedLoss() {
+        checker.onLossPermitted(new PermittedLoss(Cause.MAJORITY_ROLLBACK, 1 - shard, List.of(ALL_MEMBERS), Map.of()));
+        ScrubRecord.Builder record = ScrubRecord.newBuilder();
+        record.addDivergencesBuilder().setGroupId(GROUP_ID);
+        syncMetadata(1, StoreKeys.SCRUB_RECORD, record.build().toByteString());
+        GroupMessage.Builder conflict = GroupMessage.newBuilder();
+        conflict.getForkBuilder().setConflictingHistoryId(7);
+
+        assertViolates("replica checksum", checker::checkEqualChecksums);
+        assertViolates(
+                "false fork",
+                () -> new ForkChecker(GROUP_ID, new HistoryTree(_ -> {}), () -> false)
+                        .checkSentMessage(1, conflict.build()));
+    }
+
+    private void saveCopy(long copyId, State state, SavedCopyRecord.Stage stage) {
+        SavedPage page = SavedPage.newBuilder()
+                .setFirstPosition(state.position)
+                .addEntries(createEntry(state))
+                .build();
+        SavedCopyRecord.Builder record = SavedCopyRecord.newBuilder().setStage(stage);
+        record.getCopyBuilder().setCopyId(copyId).setGroupId(GROUP_ID).setHasAllRows(true);
+        ByteString encodedId = StoreKeys.encodeLong(copyId);
+        syncMetadata(2, StoreKeys.SAVED_PAGES.concat(encodedId).concat(StoreKeys.encodeLong(0)), page.toByteString());
+        syncMetadata(2, StoreKeys.SAVED_COPIES.concat(encodedId), record.build().toByteString());
+    }
+
+    private void syncMetadata(int memberId, ByteString key, ByteString value) {
+        WalBatch.Builder batch = WalBatch.newBuilder();
+        batch.addMetadataWritesBuilder().setKey(key).setValue(value);
+        checker.onBatchDurable(getMachine(memberId), ++lastSequence, batch.build());
+    }
+
     private static SimulatedCluster createCluster() {
         SeededRandom random = new SeededRandom(1);
         ClusterSettings drawn = ClusterSettings.drawSettings(random);
@@ -332,17 +456,17 @@ class LostHistoryCheckTest {
         checker.onLossPermitted(new PermittedLoss(cause, shard, List.of(survivorIds), Map.of()));
     }
 
+    private void startRecovery(Integer... survivorIds) {
+        permitLoss(Cause.RECOVERY, Set.of(survivorIds));
+        adoptRecovery();
+    }
+
     /** Member 3 adopts the recovery. */
-    private void startRecovery(int survivorId) {
-        permitLoss(Cause.RECOVERY, Set.of(survivorId));
+    private void adoptRecovery() {
         ShardMap.Builder shardMap =
                 cluster.getMembership().getLatestMap().toBuilder().setVersion(2);
         shardMap.getShardsBuilder(shard).setEpoch(2).setIsRecovering(true);
-        WalBatch.Builder batch = WalBatch.newBuilder();
-        batch.addMetadataWritesBuilder()
-                .setKey(StoreKeys.SHARD_MAP)
-                .setValue(shardMap.build().toByteString());
-        checker.onBatchDurable(getMachine(3), ++lastSequence, batch.build());
+        syncMetadata(3, StoreKeys.SHARD_MAP, shardMap.build().toByteString());
     }
 
     private void installEmptyRows() {

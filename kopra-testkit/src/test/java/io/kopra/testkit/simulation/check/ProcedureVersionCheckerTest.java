@@ -7,7 +7,7 @@ import io.kopra.testkit.simulation.cluster.Violation;
 import org.junit.jupiter.api.Test;
 
 class ProcedureVersionCheckerTest {
-    private final ProcedureVersionChecker checker = new ProcedureVersionChecker(() -> false);
+    private final ProcedureVersionChecker checker = new ProcedureVersionChecker(_ -> false);
 
     @Test
     void rejectsAnOlderVersionAtALaterPositionInEitherOrderOfResponses() {

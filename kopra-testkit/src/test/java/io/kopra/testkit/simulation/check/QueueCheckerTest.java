@@ -2,6 +2,13 @@ package io.kopra.testkit.simulation.check;
 
 import static io.kopra.testkit.simulation.check.ViolationAssertions.assertViolates;
 
+import com.google.protobuf.ByteString;
+import io.kopra.api.proto.Mutation;
+import io.kopra.core.proto.Effects;
+import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.MessageSequence;
+import io.kopra.core.transaction.OutboxKeys;
+import io.kopra.core.transaction.RowSpace;
 import io.kopra.testkit.simulation.workload.Action;
 import java.util.List;
 import java.util.stream.Stream;
@@ -51,9 +58,35 @@ class QueueCheckerTest {
         assertViolates("queue exactly once", () -> checker.consumeMessage("g", appendNode(tree), firstMessage));
     }
 
-    private static HistoryNode appendNode(HistoryTree tree) {
+    @Test
+    void matchesEachConsumptionToOneOfTwoMessagesWithTheSameAction() {
+        for (long position : List.of(1L, 2L)) {
+            Mutation put = RowSpace.OUTBOX_MESSAGES.createPut(encodeSequence(position), ByteString.EMPTY);
+            checker.enqueueMessages("sender", appendNode(new HistoryTree(_ -> {}), put), createAction(4, firstMessage));
+        }
+        Mutation firstMark = RowSpace.HIGH_WATER_MARKS.createPut(ByteString.copyFromUtf8("sender"), encodeSequence(1));
+
+        checker.consumeMessage("g", appendNode(tree, firstMark), firstMessage);
+
+        assertViolates("queue exactly once", checker::checkDrained);
+        assertViolates(
+                "queue exactly once", () -> checker.consumeMessage("g", appendNode(tree, firstMark), firstMessage));
+    }
+
+    private static ByteString encodeSequence(long position) {
+        return OutboxKeys.encodeSequence(
+                MessageSequence.newBuilder().setPosition(position).build());
+    }
+
+    private static HistoryNode appendNode(HistoryTree tree, Mutation... mutations) {
         HistoryNode parent = tree.getDurableEnd();
-        HistoryNode node = new HistoryNode(parent, parent.position + 1, null, parent.state, parent.ballot, 0);
+        Entry entry = Entry.newBuilder()
+                .setEffects(Effects.newBuilder()
+                        .addAllMutations(List.of(mutations))
+                        .build()
+                        .toByteString())
+                .build();
+        HistoryNode node = new HistoryNode(parent, parent.position + 1, entry, parent.state, parent.ballot, 0);
         tree.addNode(node);
         tree.setDurableEnd(node);
         return node;

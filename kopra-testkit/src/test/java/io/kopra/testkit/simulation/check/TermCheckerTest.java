@@ -19,19 +19,19 @@ class TermCheckerTest {
 
     @Test
     void rejectsUnsyncedReportAndAcceptOfFencedBallot() {
-        assertViolates("vote before sync", () -> checker.checkReportedTerms(1, TABLE));
+        assertViolates("vote before sync", () -> checker.checkReportedTerms("a1", TABLE));
 
         checker.recordDurableBatch(
-                1,
+                "a1",
                 1,
                 WalBatch.newBuilder()
                         .addMetadataWrites(MetadataWrite.newBuilder()
                                 .setKey(StoreKeys.SHARD_TERMS)
                                 .setValue(TABLE.toByteString()))
                         .build());
-        checker.checkReportedTerms(1, TABLE);
-        checker.checkAccept(1, 3, Ballot.getDefaultInstance());
-        checker.checkAccept(1, 2, Ballot.newBuilder().setSite(1).setTerm(1).build());
-        assertViolates("promise kept", () -> checker.checkAccept(1, 2, Ballot.getDefaultInstance()));
+        checker.checkReportedTerms("a1", TABLE);
+        checker.checkAccept("a1", 3, Ballot.getDefaultInstance());
+        checker.checkAccept("a1", 2, Ballot.newBuilder().setSite(1).setTerm(1).build());
+        assertViolates("promise kept", () -> checker.checkAccept("a1", 2, Ballot.getDefaultInstance()));
     }
 }

@@ -1,0 +1,59 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.junit.KnownBug;
+import io.kopra.testkit.simulation.cluster.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Runs the checks without their exemptions for the disks that known issues lose. */
+class ExemptLossScenarioTest {
+    /** The witness C detects the rollback of both full sites. */
+    @Test
+    @KnownBug(name = "recover_ignores_set_aside_disks", failure = "the history that must survive")
+    void recoveryKeepsTheRowsOfTwoRestoredDisks() {
+        LossScript losses = LossScript.startCluster(1, 1, 1);
+        ScriptedCluster script = losses.script();
+        script.cluster.setCountsAllDisks(true);
+        new ForkedCluster(script).commitPlacement(GROUP_ID, A, List.of(A, B));
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        Runnable restoreFullSites = losses.backUpDisks(script.cluster.getMachines(List.of(A, B)));
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+
+        restoreFullSites.run();
+
+        losses.repairAndAuditCluster();
+    }
+
+    @Test
+    @KnownBug(name = "learner_discards_last_copy", failure = "is on no disk and in no saved copy")
+    void learnerSavesTheCommitsThatAllVotersHaveLost() {
+        LossScript losses = LossScript.startCluster(2, 2, 2);
+        ScriptedCluster script = losses.script();
+        MoveScript moves = new MoveScript(script);
+        script.cluster.setCountsAllDisks(true);
+        String groupId = losses.findGroupId(false);
+        List<Machine> voters = losses.listVoters(groupId);
+        new ForkedCluster(script).commitPlacement(groupId, A, List.of(A, C));
+        Runnable startCutover = moves.holdCutovers();
+        moves.commitChange(MembershipChange.newBuilder().setDrain(voters.get(C).getName()));
+        script.runFor(10 * LEASE_NANOS);
+        Runnable restoreVoters = losses.backUpDisks(voters);
+        script.commitWrites(A, List.of(groupId), 3);
+        script.runFor(LEASE_NANOS);
+
+        restoreVoters.run();
+        script.runFor(10 * LEASE_NANOS);
+        startCutover.run();
+
+        losses.repairAndAuditCluster();
+    }
+}

@@ -1,0 +1,240 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
+import static io.kopra.testkit.simulation.ScriptedCluster.E;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.LostMembers;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.ReplicaLimit;
+import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.junit.KnownBug;
+import io.kopra.testkit.simulation.cluster.LinkRule;
+import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.workload.Ledger;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The schedules of seeds that fail in release 0.6.0. Any change of the protocol gives those seeds other runs. */
+class FailingSeedScenarioTest {
+    /** Seed 52012986. */
+    @Test
+    @KnownBug(name = "forced_start_forks_shard_map", failure = "of kopra/shard-map is on no disk")
+    void mapChangeThatAForcedNodeHasVotedForSurvivesTheReturnOfTheSkippedNode() {
+        LossScript losses = LossScript.startCluster(1, 1, 1);
+        ScriptedCluster script = losses.script();
+        Runnable restartLagging = script.getMachine(C).killProcess();
+        Runnable restoreForced = losses.backUpDisks(List.of(script.getMachine(B)));
+        assertThat(script.changeMembership(A, createLimit(A, 60))).isNull();
+        Runnable restartSkipped = script.getMachine(A).killProcess();
+        restoreForced.run();
+        restartLagging.run();
+        script.runFor(2 * LEASE_NANOS);
+        losses.forceStart(script.getMachine(B));
+        for (int attempt = 0; script.changeMembership(C, createLimit(C, 50)) != null; attempt++) {
+            assertThat(attempt).isLessThan(1_000);
+            script.runFor(LEASE_NANOS / 50);
+        }
+
+        Runnable restartForced = script.getMachine(B).killProcess();
+        restartSkipped.run();
+        script.runFor(5 * LEASE_NANOS);
+        restartForced.run();
+
+        losses.repairAndAuditCluster();
+        assertThat(script.cluster.getMachines())
+                .allSatisfy(
+                        machine -> assertThat(machine.getData().getShardMap().getReplicaLimitsList())
+                                .contains(createLimit(C, 50).getLimitReplicas()));
+    }
+
+    /** Seed 53058513. The witness B knows a stable position that only the skipped C has as rows. */
+    @Test
+    @KnownBug(name = "forced_node_serves_old_reset_token", failure = "has token 0 at position")
+    void snapshotReadOfAForcedNodesOlderRowsHasANewResetToken() {
+        LossScript losses = LossScript.startCluster(1, 1, 1);
+        ScriptedCluster script = losses.script();
+        Machine forced = script.getMachine(A);
+        ForkedCluster placements = new ForkedCluster(script);
+        placements.commitPlacement(GROUP_ID, C, List.of(C, A));
+        script.commitWrite(C);
+        script.runFor(LEASE_NANOS);
+        Runnable heal = script.addRule(transmission -> {
+            if (transmission.getFrame().getSenderMemberId() == forced.getData().getMemberId()
+                    && transmission.getReceiver().getSite() == B) {
+                transmission.dropFrame();
+            }
+        });
+        Runnable restoreForced = losses.backUpDisks(List.of(forced));
+        placements.commitPlacement(GROUP_ID, C, List.of(C, A));
+        script.commitWrites(C, List.of(GROUP_ID), 3);
+        script.runFor(2 * LEASE_NANOS);
+        assertThat(script.readCount(GROUP_ID, C)).isEqualTo(4);
+        script.getMachine(C).killProcess();
+        restoreForced.run();
+        heal.run();
+        script.runFor(2 * LEASE_NANOS);
+
+        losses.forceStart(forced);
+        List<Response> responses = new ArrayList<>();
+        for (int readCount = 0; readCount < 1_000; readCount++) {
+            var _ = script.testbed
+                    .client()
+                    .submitCopy(forced, createSnapshotRead(script, GROUP_ID), LEASE_NANOS, responses::add);
+            script.runFor(LEASE_NANOS / 100);
+        }
+
+        assertThat(responses)
+                .filteredOn(response -> !response.hasError() && response.getPosition() > 2)
+                .isNotEmpty()
+                .allMatch(response -> response.getResetToken() != 0 && Ledger.decodeCount(response) == 1);
+    }
+
+    /** Seed 53038197. Two of five disks are lost during a cutover of the system shard, whose joiner then decides the next map. */
+    @Test
+    @KnownBug(name = "recovery_and_fallback_fork_shard_map", failure = "reports a conflict although no map was lost")
+    void recoveryDuringTheFallbackOfTheSystemShardLeavesOneMap() {
+        LossScript losses = LossScript.startCluster(1, 1, 1, 1, 1);
+        ScriptedCluster script = losses.script();
+        MoveScript moves = new MoveScript(script);
+        script.createGroups(List.of(GROUP_ID));
+        script.commitWrite(A);
+        Runnable finishJoins = moves.holdJoins();
+        Machine joiner = moves.replaceNode(C);
+        script.runUntil(() -> ShardRecords.getSystemShard(moves.getLatestMap()).getJoinsCount() > 0);
+        script.runFor(3 * LEASE_NANOS);
+        long parentVersion = moves.getLatestMap().getVersion();
+        Runnable deliverNextMap = script.addRule(transmission -> {
+            if (transmission.getSender().equals(joiner)
+                    && transmission.getFrame().getShardMapVersion() > parentVersion) {
+                transmission.dropFrame();
+            }
+        });
+        LostMembers.Builder lost = LostMembers.newBuilder();
+        for (int site : List.of(D, E)) {
+            lost.addMemberIds(script.getMachine(site).getData().getMemberId());
+            script.getMachine(site).getData().wipeDisks().run();
+        }
+        script.runUntil(() -> joiner.sumCounters().get("map_fallbacks") > 0);
+
+        script.getMachine(B)
+                .changeMembership(
+                        MembershipChange.newBuilder().setDeclareLost(lost).build(), _ -> {});
+        script.runFor(ScriptedCluster.ROUND_TRIP_NANOS);
+        deliverNextMap.run();
+        finishJoins.run();
+
+        losses.repairAndAuditCluster();
+        assertThat(script.readCount(GROUP_ID, C)).isOne();
+    }
+
+    /** Seed 53023754. The joiner has seen the voters' lost incarnations in an earlier cutover, which the operator cancelled. */
+    @Test
+    @KnownBug(name = "former_voter_ignores_joiners_report", failure = "is_recovering: true")
+    void joinEndsAlthoughItsJoinerHasSeenALostIncarnationOfTheFormerVoter() {
+        LossScript losses = LossScript.startCluster(2, 2, 2);
+        ScriptedCluster script = losses.script();
+        MoveScript moves = new MoveScript(script);
+        String groupId = losses.findGroupId(true);
+        List<Machine> voters = losses.listVoters(groupId);
+        MembershipChange.Builder drain =
+                MembershipChange.newBuilder().setDrain(voters.get(C).getName());
+        script.createGroups(List.of(groupId));
+        Runnable restoreVoters = losses.backUpDisks(voters);
+        losses.rebootMachines(voters);
+        Runnable finishJoins = moves.holdJoins();
+        moves.commitChange(drain);
+        script.runUntil(() -> ShardRecords.getSystemShard(moves.getLatestMap()).getJoinsCount() > 0);
+        script.runFor(2 * LEASE_NANOS);
+        moves.commitChange(MembershipChange.newBuilder().setAdd(voters.get(C).createMember()));
+        script.runFor(2 * LEASE_NANOS);
+        finishJoins.run();
+        script.awaitSettledMembers();
+        restoreVoters.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        script.changeMembership(B, drain);
+
+        losses.repairAndAuditCluster();
+    }
+
+    /** Seed 53064279. Only a starting node has the confirmed map, and the two other voters of its shard are empty. */
+    @Test
+    @KnownBug(name = "starting_nodes_map_is_never_fetched", failure = "does not run with the latest map")
+    void restoredVotersFetchTheConfirmedMapOfAStartingNode() {
+        LossScript losses = LossScript.startCluster(2, 2, 2);
+        ScriptedCluster script = losses.script();
+        List<Machine> systemVoters = losses.listVoters(ShardRecords.SYSTEM_GROUP_ID);
+        List<Machine> otherVoters = losses.listVoters(losses.findGroupId(false));
+        Runnable restoreSystemVoters = losses.backUpDisks(systemVoters);
+        losses.rebootMachines(systemVoters);
+        Runnable restartSurvivor = otherVoters.get(C).cutPower();
+        List.of(A, B)
+                .forEach(site -> otherVoters.get(site).getData().wipeDisks().run());
+        restoreSystemVoters.run();
+        script.runFor(5 * LEASE_NANOS);
+
+        restartSurvivor.run();
+        script.runFor(5 * LEASE_NANOS);
+
+        losses.repairAndAuditCluster();
+    }
+
+    /** Seed 53024821, an error of the checks. A new branch of the map gives out a member id whose first holder still runs. */
+    @Test
+    void checksFollowTwoRunningNodesWithOneMemberId() {
+        LossScript losses = LossScript.startCluster(1, 1, 1);
+        ScriptedCluster script = losses.script();
+        MoveScript moves = new MoveScript(script);
+        List<Machine> voters = script.cluster.getMachines();
+        List<String> groupIds = ScriptedCluster.listGroupIds(8);
+        script.createGroups(groupIds);
+        Runnable restoreVoters = losses.backUpDisks(voters);
+        Machine firstHolder = script.cluster.addMachine(B);
+        firstHolder.getData().allowEviction();
+        moves.commitChange(MembershipChange.newBuilder().setAdd(firstHolder.createMember()));
+        script.awaitSettledMembers();
+        script.commitWrites(A, groupIds, 1);
+        script.runFor(LEASE_NANOS);
+        script.addRule(LinkRule.isolateMachines(List.of(firstHolder)));
+        restoreVoters.run();
+        script.runFor(10 * LEASE_NANOS);
+        script.commitWrites(A, groupIds, 1);
+        Machine secondHolder = script.cluster.addMachine(A);
+        moves.commitChange(MembershipChange.newBuilder().setAdd(secondHolder.createMember()));
+        script.runUntil(() -> secondHolder.getData().getMemberId() != 0);
+        assertThat(secondHolder.getData().getMemberId())
+                .isEqualTo(firstHolder.getData().getMemberId());
+
+        List<Response> responses = groupIds.stream()
+                .map(groupId -> script.submit(
+                                script.cluster.getMachines().indexOf(firstHolder), createSnapshotRead(script, groupId))
+                        .awaitResponse())
+                .toList();
+
+        assertThat(responses)
+                .filteredOn(response -> !response.hasError())
+                .isNotEmpty()
+                .allMatch(response -> Ledger.decodeCount(response) == 1);
+    }
+
+    private static Request createSnapshotRead(ScriptedCluster script, String groupId) {
+        return script.createRequest(groupId)
+                .setRead(Ledger.createRead(Consistency.SNAPSHOT))
+                .build();
+    }
+
+    private static MembershipChange.Builder createLimit(int site, int shardPercent) {
+        return MembershipChange.newBuilder()
+                .setLimitReplicas(ReplicaLimit.newBuilder().setSite(site).setShardPercent(shardPercent));
+    }
+}

@@ -11,9 +11,12 @@ node committed results from a map with 21,072 of its 40,000 entries. With a `Fut
 ran at the same time starts again too. `ProcedureLoader` loads the jars again in the background, and calls run in the child meanwhile. A child never throws for a stop: it exits.
 
 Discarding is expensive, so the node now stops fewer calls.
-- A cancelled call, as at a leader change, keeps its snapshot and gets one more second of its own time. Most end by then. A call in a child is served until it ends.
+- A cancelled call, as at a leader change, keeps its snapshot and gets one more second of its own time. Most end by then. A call that is running in a child is served until it ends.
 - The garbage of loading and initializing classes is not counted.
 - Past a quarter of the heap, only calls of at least the mean size stop. An array that is refused no longer counts against other calls.
+
+**A wrong first version** gave that grace period also to a call that was still waiting for a child. It then ran for nothing, while its retry stalled behind it and was cancelled in turn. No timeout of such a
+call is counted, so a slow message never became a dead letter. `SupervisedProcedureTest.doesNotRepeatACancelledCallWhoseChildProcessHasExited` covers that.
 
 **Rejected.**
 - Repeating a call that fails with another call's error. It does nothing for the half-filled map, which throws nothing.
@@ -26,6 +29,6 @@ monitor or a `Lock`, in a static initializer, or below a frame of `java.util.con
 data race between calls. State that a jar keeps in the JDK, such as a system property, outlives its class loader.
 
 **Cost.** After a stop, the version's calls run in a child for at least a second, and then in cold code. A call that has timed out uses a second more. Constructors and static
-initializers run again. A cancelled call can hold its snapshot for two minutes while it loads classes or waits for a child.
+initializers run again. A cancelled call can hold its snapshot for two minutes while it loads classes.
 
 **Tests.** `CallIsolationTest`: the tests whose names start with `discardsTheState`, `keepsTheState`, `letsAShort`, `restartsACall`, `childProcessExits` and `stopsTheLargeCall`.

@@ -36,7 +36,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +52,17 @@ final class IsolatedRunner {
 
     /** Exceeds the pause of a full collection of a child's heap on a busy machine. */
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(15);
+
+    /** Follows the attempts of one call in child processes. */
+    interface AttemptListener {
+        /** Gets the size of a large result before it is received, and may throw to end the call. */
+        void reserveWriteBytes(long byteCount);
+
+        /** Precedes the sending of the call to a process, and may throw to end the call. */
+        default void startAttempt() {}
+
+        default void finishAttempt() {}
+    }
 
     /** The throwable of a procedure in a child process. */
     private static final class ChildException extends RuntimeException {
@@ -97,15 +107,12 @@ final class IsolatedRunner {
         this.settings = settings;
     }
 
-    /**
-     * @param writeReserver gets the size of a large result before it is received, and may throw to end the call
-     * @param onFatalCall gets the reason if the call fails because it ends its process
-     */
+    /** {@code onFatalCall} gets the reason if the call fails because it ends its process. */
     ByteString runProcedure(
             String name,
             Transaction transaction,
             ByteString argument,
-            LongConsumer writeReserver,
+            AttemptListener listener,
             Consumer<String> onFatalCall) {
         IsolatedCall call = IsolatedCall.newBuilder()
                 .setCall(ProcedureCall.newBuilder().setName(name).setArgument(argument))
@@ -118,10 +125,10 @@ final class IsolatedRunner {
         try {
             ByteString result = fatalCallHashes.contains(callHash)
                     ? null
-                    : tryRunCall(getSharedProcess(), call, transaction, writeReserver);
+                    : tryRunCall(getSharedProcess(), call, transaction, listener);
             return result != null
                     ? result
-                    : runCallAlone(call, transaction, writeReserver, reason -> {
+                    : runCallAlone(call, transaction, listener, reason -> {
                         fatalCallHashes.add(callHash);
                         onFatalCall.accept(reason);
                     });
@@ -201,7 +208,7 @@ final class IsolatedRunner {
     }
 
     private ByteString runCallAlone(
-            IsolatedCall call, Transaction transaction, LongConsumer writeReserver, Consumer<String> onFatalCall)
+            IsolatedCall call, Transaction transaction, AttemptListener listener, Consumer<String> onFatalCall)
             throws IOException, InterruptedException {
         if (exclusiveLock.getQueueLength() >= MAX_EXCLUSIVE_WAITERS) {
             throw new IOException(MAX_EXCLUSIVE_WAITERS + " calls already wait to run alone");
@@ -215,7 +222,7 @@ final class IsolatedRunner {
                 process = getExclusiveProcess();
                 process.awaitStart();
                 isFirstCall = process.claimFirstCall();
-                ByteString result = tryRunCall(process, call, transaction, writeReserver);
+                ByteString result = tryRunCall(process, call, transaction, listener);
                 if (result != null) {
                     return result;
                 }
@@ -233,12 +240,13 @@ final class IsolatedRunner {
 
     /** Returns null, with {@code transaction} unchanged, if {@code process} has exited. */
     private static @Nullable ByteString tryRunCall(
-            ChildProcess process, IsolatedCall call, Transaction transaction, LongConsumer writeReserver)
+            ChildProcess process, IsolatedCall call, Transaction transaction, AttemptListener listener)
             throws IOException, InterruptedException {
         process.awaitStart();
         CallConnection connection = null;
         boolean hasResult = false;
         try {
+            listener.startAttempt();
             connection = process.acquireConnection();
             connection.sendMessage(call);
             while (true) {
@@ -250,7 +258,7 @@ final class IsolatedRunner {
                     case ABORT ->
                         throw new ProcedureAbortedException(
                                 event.getAbort().getCode(), event.getAbort().getMessage());
-                    case RESULT_BYTES -> writeReserver.accept(event.getResultBytes());
+                    case RESULT_BYTES -> listener.reserveWriteBytes(event.getResultBytes());
                     case RESULT -> {
                         hasResult = true;
                         applyWrites(event.getResult().getWrites(), transaction);
@@ -264,6 +272,7 @@ final class IsolatedRunner {
             }
             throw e;
         } finally {
+            listener.finishAttempt();
             if (connection != null) {
                 process.releaseConnection(connection, hasResult);
             }

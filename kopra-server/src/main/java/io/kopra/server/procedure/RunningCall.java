@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * One call in progress on its worker thread. A call that must stop is interrupted, and gets an {@link Error} from its next use
  * of the transaction and its next checkpoint. Either discards the {@link ProcedureInstances} in which it runs.
  */
-final class RunningCall implements Transaction {
+final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
     private static final ThreadLocal<@Nullable RunningCall> CURRENT_CALL = new ThreadLocal<>();
     private static final StackWalker STACK_WALKER = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
     private static final long INTERRUPT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
@@ -92,6 +92,7 @@ final class RunningCall implements Transaction {
     private @Nullable SystemThreadClock threadClock;
     private @Nullable EvaluationTimer graceTimer;
     private long elapsedGraceNanos;
+    private boolean isRunningInChild;
 
     /**
      * The caller must call {@link #finishCall} on the same thread. {@code onUnstoppable} runs on another thread if the call
@@ -149,6 +150,25 @@ final class RunningCall implements Transaction {
             // The call may have seen what a stopped call has left.
             throw new IsolationRequiredException();
         }
+    }
+
+    @Override
+    public void reserveWriteBytes(long byteCount) {
+        control.reserveWriteBytes(byteCount);
+    }
+
+    /** A cancelled call must not take its turn in a process, since its retry waits behind it. */
+    @Override
+    public synchronized void startAttempt() {
+        if (control.isCancelled()) {
+            throw new CallStoppedError();
+        }
+        isRunningInChild = true;
+    }
+
+    @Override
+    public synchronized void finishAttempt() {
+        isRunningInChild = false;
     }
 
     void countIteration() {
@@ -291,7 +311,7 @@ final class RunningCall implements Transaction {
         }
         if (threadClock == null) {
             // A child process applies the timeout itself, and exits if a call's reads are not served.
-            return !control.isIsolated();
+            return !isRunningInChild;
         }
         if (graceTimer == null) {
             graceTimer = new EvaluationTimer(threadClock, /* runsProcedure= */ true);

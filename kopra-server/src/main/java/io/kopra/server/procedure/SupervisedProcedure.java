@@ -123,7 +123,7 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
             metrics.recordIsolatedCall();
             control.markIsolated();
             call.startCall(null);
-            return isolatedRunner.runProcedure(name, call, argument, control::reserveWriteBytes, this::recordFault);
+            return isolatedRunner.runProcedure(name, call, argument, call, this::recordFault);
         } finally {
             callPermits.release();
             call.finishCall();

@@ -226,6 +226,30 @@ class SupervisedProcedureTest {
     }
 
     @Test
+    void doesNotRepeatACancelledCallWhoseChildProcessHasExited() {
+        CallControl control = new CallControl(true);
+        BufferedTransaction cancellingTransaction = new BufferedTransaction("g", 1, new RowReader() {
+            @Override
+            public ByteString getValue(ByteString key) {
+                readCount.incrementAndGet();
+                control.cancelCall();
+                return Counters.encodeCounter(0);
+            }
+
+            @Override
+            public QueryResult scanRows(Scan scan) {
+                return QueryResult.getDefaultInstance();
+            }
+        });
+
+        assertThatThrownBy(() -> procedure.executeCall(
+                        cancellingTransaction, ByteString.copyFromUtf8("halt-by-reflection"), control))
+                .isInstanceOf(ProcedureAbortedException.class);
+
+        assertThat(readCount).hasValue(1);
+    }
+
+    @Test
     void quarantinesAProcedureThatEndsItsProcessAlsoAfterACleanRestart() throws IOException {
         assertThatThrownBy(() -> executeCall("allocate-in-library", true)).isInstanceOf(KopraException.class);
         assertThat(procedure.isQuarantined()).isTrue();

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Tag("known-bug")
 @ExtendWith(KnownBugInterceptor.class)
 public @interface KnownBug {
-    /** The bug's name in docs/known-issues.md. */
+    /** The bug's name under "Known issues" in README.md. */
     String name();
 
     /** Text that the test's throwable contains, in its class name or message. */

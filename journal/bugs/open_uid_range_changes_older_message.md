@@ -8,7 +8,7 @@
 
 **Fix.** A command with such a range synchronizes the folder first. A FETCH with such a range, or a lone `*`, sets `\Seen` only after its one resolution.
 
-**Rejected.** Synchronizing for every `*`. `STORE 1:* +FLAGS (\Deleted)` would then delete mail that its client has never been told of.
+**Rejected.** Synchronizing for every `*`. `STORE 1:* +FLAGS (\Deleted)` would then delete mail that its client has never been told of. So `1:*` is exempt in an empty folder too.
 
 **Cost.** One more round trip for those commands.
 

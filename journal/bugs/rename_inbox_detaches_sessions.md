@@ -11,6 +11,7 @@ Every `FolderReference` has the folder's path, so a session whose folder another
 
 **Rejected.**
 - A rename with a new UIDVALIDITY and a new INBOX in one commit. It ends every session on INBOX, and the grantees' rows would name the archive.
+- An ordinary CREATE of the target, which was the first version. Below a shared folder, it inherited that ACL, and so shared INBOX's mail. The target gets INBOX's ACL.
 - A new kind of action. A node of 0.6.0 would answer it with success and no change. It refuses the chosen call, because the target's id does not exist.
 
 **Other places.** The same loss needed no INBOX: a session emptied `Trash` after another had renamed it to `Keep`. The path in the reference covers that.

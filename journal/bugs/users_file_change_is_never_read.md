@@ -7,7 +7,7 @@
 **Cause.** The version was the size and the modification time, and was recorded before the read. Any valid text counted as complete.
 
 **Fix.** The version includes the file key and the change time, and is recorded after the read. An unlisted address gets 451 unless the file is readable, valid and a minute old. At that age it is read once more, for a write within the resolution of its times.
-Until then, a last line without a line end does not replace a plain password by its own start.
+Until then, mail for a missing account `alice+detail` does not go to `alice`, and a last line without a line end does not replace a plain password by its own start.
 
 **Rejected.** Taking a renamed file as complete at once. Some editors move the old file away, and write a new one in its position.
 

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.kopra.api.Limits;
 import io.kopra.client.config.ConfigException;
 import io.kopra.mailserver.lmtp.Addresses;
@@ -46,6 +48,7 @@ final class UsersFile implements Addresses {
     private final @Nullable FileVersion initialVersion;
 
     private ImmutableMap<String, Password> passwordsByAddress;
+    private ImmutableSet<String> missingAddresses = ImmutableSet.of();
 
     /** Of the last text that was read. */
     private @Nullable FileVersion readVersion;
@@ -80,7 +83,8 @@ final class UsersFile implements Addresses {
 
     @Override
     public synchronized Listing listAddresses() {
-        return new Listing(getAddresses(), isValid && isStable);
+        Set<String> addresses = getAddresses();
+        return new Listing(addresses, missingAddresses, isValid && isStable);
     }
 
     Login createLogin() {
@@ -127,6 +131,12 @@ final class UsersFile implements Addresses {
                 isStable = hasStableAge && Objects.equals(version, readFileVersion(file));
                 ImmutableMap<String, Password> passwords = parseText(text);
                 if (isStable || text.endsWith("\n") || !endsWithTruncatedPassword(passwords)) {
+                    missingAddresses = isStable
+                            ? ImmutableSet.of()
+                            : Sets.difference(
+                                            Sets.union(missingAddresses, passwordsByAddress.keySet()),
+                                            passwords.keySet())
+                                    .immutableCopy();
                     passwordsByAddress = passwords;
                 }
                 isValid = true;

@@ -119,6 +119,7 @@ class AclTest extends ServerFixture {
     @CsvSource({
         "bob@example.com, DELETEACL Team Bob@Example.com",
         "bob@example.com, SETACL Team Bob@Example.com -r",
+        "bob@example.com, DELETEACL Team \"bob@[example.com]\"",
         "Bob@Example.com, DELETEACL Team bob@example.com",
         "anyone, SETACL Team -Bob@Example.com lr"
     })

@@ -48,9 +48,26 @@ class FolderIdentityTest extends ServerFixture {
         client.requireOk("EXPUNGE");
         assertThat(other.requireOk("STATUS Archive (MESSAGES)")).contains("MESSAGES 3");
         assertThat(other.requireOk("GETACL INBOX")).contains(BOB);
-        assertThat(other.requireOk("GETACL Archive")).doesNotContain(BOB);
+        assertThat(other.requireOk("GETACL Archive")).contains(BOB);
         assertThat(other.requireOk("GETMETADATA Archive /shared/comment")).contains("note");
         assertThat(other.runImap("RENAME INBOX Archive")).startsWith("t NO [ALREADYEXISTS]");
+    }
+
+    @Test
+    void renameOfInboxBelowASharedFolderSharesNoMail() throws IOException {
+        for (String command : List.of("CREATE Team", "SETACL Team " + BOB + " lr", "RENAME INBOX Team.Archive")) {
+            client.requireOk(command);
+        }
+        assertThat(selectInbox(server, BOB).runImap("EXAMINE #user.alice.Team.Archive"))
+                .startsWith("t NO");
+    }
+
+    @Test
+    void rangeOfAllMessagesOmitsUnannouncedMail() throws IOException {
+        client.requireOk("RENAME INBOX Archive");
+        deliverMessages("d");
+        client.requireOk("STORE 1:* +FLAGS (\\Deleted)");
+        assertThat(client.requireOk("UID SEARCH UNDELETED")).contains("SEARCH 4\n");
     }
 
     @Test

@@ -120,6 +120,7 @@ class LmtpTest extends ServerFixture {
                 "<j\u00c3\u00b6rg@example.org> SMTPUTF8 | <alice+\u00c3\u00b6@example.com> NOTIFY=NEVER",
                 "<\"a> b\"@example.org> AUTH=<> SIZE=10 | <\"alice+a>b@c\"@example.com.>",
                 "<un\"balanced> | alice@example.com",
+                "<a@example.org> AUTH=<> | <alice@example.com> ORCPT=rfc822;a>b@example.com",
                 "<> | <\"al\\ice\"@example.com>"
             })
     void storesMailWhateverTheSpellingOfItsEnvelope(String sender, String recipient) throws IOException {
@@ -153,6 +154,17 @@ class LmtpTest extends ServerFixture {
         client.runLmtp("MAIL FROM:<>");
         assertThat(client.runLmtp("RCPT TO:<carol@example.com>")).startsWith("451");
         assertThat(client.runLmtp("RCPT TO:<" + BOB + ">")).startsWith("250");
+    }
+
+    @Test
+    void defersADetailOnlyIfItsOwnAccountIsMissing() throws IOException {
+        TestClient client = openClient(server, "lmtp");
+        client.runLmtp("MAIL FROM:<>");
+        Files.writeString(usersFile, ALICE + ":secret\nalice+own@example.com:secret\n");
+        assertThat(client.runLmtp("RCPT TO:<alice+own@example.com>")).startsWith("250");
+        Files.writeString(usersFile, ALICE + ":secret\n");
+        assertThat(client.runLmtp("RCPT TO:<alice+own@example.com>")).startsWith("451");
+        assertThat(client.runLmtp("RCPT TO:<alice+other@example.com>")).startsWith("250");
     }
 
     @Test

@@ -111,7 +111,10 @@ class ResponseEncodingTest extends ServerFixture {
         for (int number = 1; number <= MESSAGE_COUNT; number++) {
             String message = generatePart(random, 0);
             assertThat(client.appendMessage("INBOX", message)).as(message).contains("t OK");
-            for (String items : List.of("(ENVELOPE BODYSTRUCTURE)", "(BODY)")) {
+            for (String items : List.of(
+                    "(ENVELOPE BODYSTRUCTURE)",
+                    "(BODY)",
+                    "(BODY.PEEK[HEADER.FIELDS (Subject From)] BODY.PEEK[TEXT])")) {
                 client.sendText("t FETCH " + number + " " + items + "\r\n");
                 assertThat(client.readLine()).as(message).startsWith("* " + number + " FETCH");
                 assertThat(client.readLine()).as(message).startsWith("t OK");

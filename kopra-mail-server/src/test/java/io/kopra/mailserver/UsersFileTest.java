@@ -142,9 +142,9 @@ class UsersFileTest {
         // The test may run as root, who can read a file of any mode.
         try (MockedStatic<Files> files = Mockito.mockStatic(Files.class, Mockito.CALLS_REAL_METHODS)) {
             files.when(() -> Files.readString(file)).thenThrow(new AccessDeniedException("users"));
-            assertThat(users.listAddresses()).isEqualTo(new Addresses.Listing(Set.of("a"), false));
+            assertThat(users.listAddresses()).isEqualTo(new Addresses.Listing(Set.of("a"), Set.of(), false));
         }
-        assertThat(users.listAddresses()).isEqualTo(new Addresses.Listing(Set.of("bb"), true));
+        assertThat(users.listAddresses()).isEqualTo(new Addresses.Listing(Set.of("bb"), Set.of(), true));
     }
 
     @Test
@@ -152,11 +152,11 @@ class UsersFileTest {
         UsersFile users = loadFile("a:secret\nb:secret\n");
         assertThat(users.listAddresses().isComplete()).isTrue();
         Files.writeString(directory.resolve("users"), "a:secret\n");
-        assertThat(users.listAddresses()).isEqualTo(new Addresses.Listing(Set.of("a"), false));
+        assertThat(users.listAddresses()).isEqualTo(new Addresses.Listing(Set.of("a"), Set.of("b"), false));
         now = now.plus(UsersFile.STABLE_AGE.multipliedBy(60));
-        assertThat(users.listAddresses()).isEqualTo(new Addresses.Listing(Set.of("a"), true));
+        assertThat(users.listAddresses()).isEqualTo(new Addresses.Listing(Set.of("a"), Set.of(), true));
         Files.writeString(directory.resolve("users"), "invalid");
-        assertThat(users.listAddresses()).isEqualTo(new Addresses.Listing(Set.of("a"), false));
+        assertThat(users.listAddresses()).isEqualTo(new Addresses.Listing(Set.of("a"), Set.of(), false));
     }
 
     @Test

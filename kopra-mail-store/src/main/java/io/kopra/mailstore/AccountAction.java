@@ -170,8 +170,7 @@ final class AccountAction {
         FolderUpdate source = openFolder(
                 call.getFolder(), FolderRights.READ + (copy.getIsMove() ? FolderRights.REMOVE_MESSAGES : ""));
         if (copy.getCreatesTarget()) {
-            createFolder(copy.getTarget());
-            copyAnnotations(source.getFolder().getId(), copy.getTarget().getId());
+            createRenameTarget(source.getFolder(), copy.getTarget());
         }
         FolderUpdate target = openFolder(copy.getTarget(), FolderRights.INSERT);
         Folder targetRow = target.getFolder();
@@ -187,10 +186,14 @@ final class AccountAction {
         result.setFolder(target.getFolder());
     }
 
-    private void copyAnnotations(long sourceId, long targetId) {
-        for (Annotation annotation : Tables.ANNOTATIONS.readRows(transaction, Selection.matchPrefix(sourceId))) {
+    private void createRenameTarget(Folder source, FolderReference target) {
+        rights.requireRights(source, FolderRights.DELETE_FOLDER + FolderRights.WRITE_ALL_FLAGS);
+        rights.requireCreateRight(transaction, target.getPath());
+        account.createFolder(target.getId(), target.getPath(), source.getAclMap());
+        for (Annotation annotation : Tables.ANNOTATIONS.readRows(transaction, Selection.matchPrefix(source.getId()))) {
             Tables.ANNOTATIONS.putRow(
-                    transaction, annotation.toBuilder().setFolderId(targetId).build());
+                    transaction,
+                    annotation.toBuilder().setFolderId(target.getId()).build());
         }
     }
 

@@ -79,6 +79,11 @@ final class AccountUpdate {
 
     /** The folder inherits the ACL of its nearest parent. */
     FolderUpdate createFolder(long folderId, FolderPath path) {
+        return createFolder(
+                folderId, path, FolderPaths.readNearestParent(transaction, path).getAclMap());
+    }
+
+    FolderUpdate createFolder(long folderId, FolderPath path, Map<String, String> acl) {
         Preconditions.checkArgument(folderId > 0, "folderId must be positive, but is %s", folderId);
         if (path.getName().equals(FolderPaths.INBOX)) {
             // Logins and deliveries need it, and a RENAME of release 0.6.0 may have left the account without one.
@@ -93,7 +98,7 @@ final class AccountUpdate {
                 .setId(folderId)
                 .setPath(path)
                 .setUidValidity(uidValidity)
-                .putAllAcl(FolderPaths.readNearestParent(transaction, path).getAclMap())
+                .putAllAcl(acl)
                 .build();
         Tables.FOLDERS.putRow(transaction, folder);
         FolderAttributes.addBytes(account, FolderAttributes.countBytes(folder));

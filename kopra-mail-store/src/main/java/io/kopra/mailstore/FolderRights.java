@@ -31,9 +31,11 @@ public record FolderRights(String grantee) {
     /** Of the removal of a message that need not have {@code \Deleted}. */
     public static final String REMOVE_MESSAGES = WRITE_DELETED + EXPUNGE;
 
+    static final String WRITE_ALL_FLAGS = WRITE_SEEN + WRITE_DELETED + WRITE_FLAGS;
+
     public static String computeRequiredRights(StoreFlags store) {
         return store.getMode() == StoreFlags.Mode.REPLACE
-                ? WRITE_SEEN + WRITE_DELETED + WRITE_FLAGS
+                ? WRITE_ALL_FLAGS
                 : store.getFlagsList().stream().map(FolderRights::getFlagRight).collect(Collectors.joining());
     }
 

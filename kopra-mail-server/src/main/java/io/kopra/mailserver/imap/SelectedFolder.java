@@ -256,13 +256,13 @@ final class SelectedFolder {
         return mailbox.msn(MessageUid.of(uid)).asInt();
     }
 
-    /** Returns whether {@code ranges} has an {@code n:*} with n above the last announced message, which new mail would reverse. */
+    /** Returns whether {@code ranges} has an {@code n:*} with n above the last announced message, which new mail would reverse. {@code 1:*} always means the announced messages. */
     boolean hasRangeAfterLastMessage(IdRange[] ranges, boolean areUids) {
         long lastId = areUids ? mailbox.getLastUid().map(MessageUid::asLong).orElse(0L) : mailbox.existsCount();
         return Stream.of(ranges)
                 .anyMatch(range -> range.getHighVal() == Long.MAX_VALUE
                         && range.getLowVal() != Long.MAX_VALUE
-                        && range.getLowVal() > lastId);
+                        && range.getLowVal() > Math.max(lastId, 1));
     }
 
     /** Converts a command's set. {@code *} is the last message that has been announced. */

@@ -162,7 +162,10 @@ public final class Conversions {
     }
 
     static MailboxACL.EntryKey canonicalizeKey(MailboxACL.EntryKey key) {
-        return MailboxACL.EntryKey.deserialize(Acls.canonicalizeIdentifier(key.serialize()));
+        // A login accepts every spelling that Username does, such as a domain in brackets.
+        return key.getNameType() == MailboxACL.NameType.user
+                ? MailboxACL.EntryKey.createUserEntryKey(Username.of(key.getName()), key.isNegative())
+                : key;
     }
 
     static Map<String, String> encodeAcl(MailboxACL acl) {

@@ -1,6 +1,7 @@
 package io.kopra.mailserver.lmtp;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Sets;
 import io.kopra.api.StreamedValue;
 import jakarta.mail.internet.AddressException;
 import java.math.BigInteger;
@@ -31,9 +32,9 @@ record EnvelopeCommands(Addresses addresses) implements CommandHandler<SMTPSessi
     private static final ProtocolSession.AttachmentKey<Envelope> ENVELOPE =
             ProtocolSession.AttachmentKey.of("kopra.envelope", Envelope.class);
 
-    /** Only parameters follow the path, and they have no angle bracket in practice, so its quotes need not be balanced. */
+    /** A path ends at its first unquoted angle bracket, or else at the first one before a space or the end. */
     private static final Pattern ARGUMENT = Pattern.compile(
-            "(?<keyword>FROM|TO): *(?:<(?<path>.*?)>|(?<barePath>\\S+))(?<parameters>(?: +[^ >]+)*+) *",
+            "(?<keyword>FROM|TO): *(?:<(?<path>(?:\"(?:[^\"\\\\]++|\\\\.)*+\"|[^\">]++)*+|.*?)>|(?<barePath>\\S+))(?<parameters> .*|)",
             Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
     private static final Pattern SIZE_PARAMETER = Pattern.compile(" SIZE=(\\d+)", Pattern.CASE_INSENSITIVE);
@@ -102,13 +103,11 @@ record EnvelopeCommands(Addresses addresses) implements CommandHandler<SMTPSessi
             return new SMTPResponse("452", "4.5.3 A message can have at most " + MAX_RECIPIENTS + " recipients");
         }
         Addresses.Listing listing = addresses.listAddresses();
-        List<String> candidates = listCandidates(path);
-        // An incomplete listing may lack an account alice+detail, whose mail must not go to alice.
-        Optional<String> user = candidates.stream()
-                .filter(listing.addresses()::contains)
+        // Mail for a missing account alice+detail must not go to alice.
+        Optional<String> user = listCandidates(path).stream()
+                .filter(Sets.union(listing.addresses(), listing.missingAddresses())::contains)
                 .findFirst()
-                .filter(address -> listing.isComplete()
-                        || address.contains("+") == candidates.getFirst().contains("+"));
+                .filter(listing.addresses()::contains);
         if (user.isEmpty()) {
             return listing.isComplete()
                     ? new SMTPResponse("550", "5.1.1 No such user")

@@ -22,15 +22,15 @@ Only the first and the last were built.
 that of the last visible one. The mapping is keyed by the id, so code that derives a new state, such as a placement change or a recovery, need not clear it.
 It stays for one more entry, whose `previous_history_id` a watch must translate. Watches skip hidden entries.
 
-A group with only hidden entries is at position 0, and `group list` omits it.
+A group with only hidden entries is at position 0, and does not exist: see `GroupExistence`, and [the bugs](bugs/writeless_call_creates_group.md) that led to it.
 
-Resends, named ids and their refusals take a position, as before. `PERMISSION_DENIED` is final only with a position above 0, so hiding those
-would have needed a second change to the protocol.
+Resends, named ids and their refusals take a position, as before, except in a group at position 0. `PERMISSION_DENIED` is final only with a position
+above 0, so hiding that would have needed a second change to the protocol.
 
 ## Costs
 
 - Such a call takes a round trip to a majority and a record, where it was a local read. It also needs free disk space.
-- On an absent group it chooses the home, and stores a header. A backup copies that group for its records, and a restore then creates it.
+- On an absent group it stores a header and a provisional placement. A backup copies that group for its records.
 
 ## Not covered
 

@@ -81,7 +81,7 @@ public final class BackupCreator {
                         PartitionIndex.newBuilder(),
                         List.of(PartitionExecutor.assignGroup(
                                 ListedGroup.newBuilder().setGroupId(groupId).build(), GroupEntry.newBuilder())));
-        if (index.getGroupsCount() == 0) {
+        if (index.getGroupsList().stream().allMatch(GroupEntry::getIsUnwritten)) {
             throw new BackupException("NOT_FOUND", "Nothing was ever committed to group " + groupId);
         }
         Backup.addToTotals(manifest.addIndexIds(index.getIndexId()), index);
@@ -188,7 +188,7 @@ public final class BackupCreator {
                     "UNAVAILABLE",
                     "A backup keeps the old values of rows; wait until it ends, or run `kopra backup cancel`");
         }
-        new StagedRestores(control).checkNoRowsAreStaged();
+        new StagedRestores(control).checkNoRowsAreStaged(client);
     }
 
     private static void releaseBeforeImages(

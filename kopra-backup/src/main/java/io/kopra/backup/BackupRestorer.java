@@ -27,6 +27,7 @@ import io.kopra.backup.task.GroupClient;
 import io.kopra.backup.task.TaskExecutor;
 import io.kopra.client.KopraClient;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -41,6 +42,8 @@ public record BackupRestorer(
         TaskRunner runner,
         Consumer<String> progressPrinter) {
     private static final int MAX_CONCURRENT_READS = 16;
+
+    private static final int ADDS_RECORDS_CLUSTER_VERSION = 3;
 
     /** What a restore of the cluster does with the groups that are not in the backup. */
     public enum OtherGroups {
@@ -58,7 +61,7 @@ public record BackupRestorer(
     public long restoreGroup(long runId, String groupId, String targetGroupId) {
         TaskExecutor.validateGroupId(targetGroupId);
         checkClusterVersion();
-        GroupEntry entry = backup.findGroup(groupId);
+        GroupEntry entry = BackedUpGroups.findWrittenGroup(backup, groupId);
         if (entry == null) {
             throw new BackupException("NOT_FOUND", "The backup has no group " + groupId);
         }
@@ -201,7 +204,10 @@ public record BackupRestorer(
         }
     }
 
+    /** An unwritten group of the backup is one of the other groups. It gets only its transaction records here. */
     private void restorePartitions(RestoreGroups settings, Function<String, List<DeliveryMark>> getReceiverMarks) {
+        // A node of an earlier release would ignore adds_records_only, and empty the group.
+        boolean canAddRecords = control.getShardMap().getClusterVersion() >= ADDS_RECORDS_CLUSTER_VERSION;
         Partitions.visitPartitions(
                 "Restoring",
                 backup.listPartitions(),
@@ -210,28 +216,62 @@ public record BackupRestorer(
                 partition -> restoreGroups(
                         settings,
                         backup.readIndex(partition.index()).getGroupsList().stream()
+                                .map(entry -> BackedUpGroups.markIfUnwritten(backup.getRepository(), entry))
+                                .filter(entry -> canAddRecords || !entry.getIsUnwritten())
                                 .map(entry -> GroupRestore.newBuilder()
                                         .setEntry(entry)
+                                        .setAddsRecordsOnly(entry.getIsUnwritten())
                                         .addAllReceiverMarks(getReceiverMarks.apply(entry.getGroupId()))
                                         .build())
                                 .toList()));
     }
 
-    /** Empties groups that did not exist at the cut, and returns their number. */
+    /** Empties groups that did not exist at the cut, and returns their number. A group at position 0 stays there. */
     private long resetOtherGroups(RestoreGroups settings, MessagesInFlight messages, OtherGroups policy) {
+        GroupClient groupClient = new GroupClient(client, control.getTimeout());
         LongAdder resetCount = new LongAdder();
         visitOtherGroups("Finishing", groups -> {
-            List<GroupRestore> resets = groups.stream()
+            List<ListedGroup> candidates = groups.stream()
                     .filter(group -> policy == OtherGroups.DELETE || messages.isAbsentReceiver(group.getGroupId()))
-                    .map(group -> GroupRestore.newBuilder()
-                            .setEntry(GroupEntry.newBuilder()
-                                    .setGroupId(group.getGroupId())
-                                    .setHomeSite(group.getHomeSite()))
-                            .build())
                     .toList();
+            List<GroupRestore> resets =
+                    ConcurrentTasks.filterItems(
+                                    candidates, MAX_CONCURRENT_READS, group -> needsReset(groupClient, group))
+                            .stream()
+                            .map(this::createReset)
+                            .toList();
             resetCount.add(restoreGroups(settings, resets).size());
         });
         return resetCount.sum();
+    }
+
+    private static boolean needsReset(GroupClient groupClient, ListedGroup group) {
+        if (!group.getIsAbsent() || groupClient.readPosition(group.getGroupId()) > 0) {
+            return true;
+        }
+        decideDeliveries(groupClient, group.getGroupId());
+        return groupClient.readPosition(group.getGroupId()) > 0;
+    }
+
+    /** The backup may have the records of the transactions that the group had before its first write. */
+    private GroupRestore createReset(ListedGroup group) {
+        GroupEntry entry =
+                Objects.requireNonNullElse(backup.findGroup(group.getGroupId()), GroupEntry.getDefaultInstance());
+        return GroupRestore.newBuilder()
+                .setEntry(entry.toBuilder()
+                        .setGroupId(group.getGroupId())
+                        .setHomeSite(group.getHomeSite())
+                        .setIsUnwritten(true))
+                .build();
+    }
+
+    /**
+     * A leader learns of the restore by the first commit at the latest, and may have evaluated a delivery just before that. The
+     * second entry follows such a delivery.
+     */
+    private static void decideDeliveries(GroupClient groupClient, String groupId) {
+        groupClient.appendEmptyEntry(groupId);
+        groupClient.appendEmptyEntry(groupId);
     }
 
     /**
@@ -250,10 +290,7 @@ public record BackupRestorer(
                     }
                     hasOtherGroups.set(true);
                     if (decidesTails) {
-                        // A leader learns of the restore by the first commit at the latest, and may have evaluated a
-                        // delivery just before that. The second entry follows such a delivery.
-                        groupClient.appendEmptyEntry(groupId);
-                        groupClient.appendEmptyEntry(groupId);
+                        decideDeliveries(groupClient, groupId);
                     }
                     if (groupClient.usesQueues(groupId)) {
                         throw createOtherGroupsRefusal(groupId);
@@ -274,7 +311,8 @@ public record BackupRestorer(
                         groups,
                         MAX_CONCURRENT_READS,
                         receiver -> groupClient.visitSenders(receiver.getGroupId(), senderId -> {
-                            if (!messages.isAbsentReceiver(senderId) && backup.findGroup(senderId) == null) {
+                            if (!messages.isAbsentReceiver(senderId)
+                                    && BackedUpGroups.findWrittenGroup(backup, senderId) == null) {
                                 throw createOtherGroupsRefusal(senderId);
                             }
                         })));
@@ -293,7 +331,7 @@ public record BackupRestorer(
                 stepName,
                 groups -> visitor.accept(groups.stream()
                         .filter(group -> !group.getGroupId().startsWith(Shards.JAR_GROUP_PREFIX))
-                        .filter(group -> backup.findGroup(group.getGroupId()) == null)
+                        .filter(group -> BackedUpGroups.findWrittenGroup(backup, group.getGroupId()) == null)
                         .toList()));
     }
 

@@ -64,7 +64,7 @@ final class MessagesInFlight {
         return marks == null ? List.of() : List.copyOf(marks);
     }
 
-    /** Returns whether a message is on its way to the group, which is not in the backup. */
+    /** Returns whether a message is on its way to the group, which nobody had written at the cut. */
     boolean isAbsentReceiver(String groupId) {
         return absentReceiverIds.contains(groupId);
     }
@@ -87,7 +87,7 @@ final class MessagesInFlight {
     }
 
     private void collectMarks(String receiverId) {
-        GroupEntry receiver = backup.findGroup(receiverId);
+        GroupEntry receiver = BackedUpGroups.findWrittenGroup(backup, receiverId);
         if (receiver == null) {
             absentReceiverIds.add(receiverId);
             return;

@@ -9,14 +9,18 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.ShardRange;
 import io.kopra.backup.repository.Partition;
 import io.kopra.backup.storage.ConcurrentTasks;
+import io.kopra.backup.task.GroupClient;
+import io.kopra.client.KopraClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -24,13 +28,15 @@ import java.util.stream.IntStream;
  * merged. Each of those voters has the map of {@code control}, so any later commit reaches a voter that has it.
  */
 public record PartitionLister(ClusterControl control) {
+    private static final int MAX_CONCURRENT_READS = 64;
+
     /** Lists one shard with {@code template}, to estimate the number of groups. */
     public int chooseShardsPerPartition(ListGroupsRequest template) {
         int groupCount = listGroups(new Partition(0, 0, 1), template).size();
         return Partition.chooseShardsPerPartition(control.getShardMap(), groupCount);
     }
 
-    /** Returns each group that {@code template} selects, with the highest positions that a voter has listed, by id. */
+    /** Returns each group that {@code template} selects or that has undecided entries at a voter, with the highest positions that a voter has listed, by id. */
     public List<ListedGroup> listGroups(Partition partition, ListGroupsRequest template) {
         long deadlineNanos = System.nanoTime() + control.getTimeout().toNanos();
         for (ShardMap shardMap = control.getShardMap(); ; shardMap = control.fetchCurrentMap()) {
@@ -45,6 +51,7 @@ public record PartitionLister(ClusterControl control) {
                                             listedMap,
                                             template.toBuilder()
                                                     .setIncludesDeleted(true)
+                                                    .setIncludesUndecided(true)
                                                     .setShards(shards)
                                                     .build()))
                             .forEach(group -> groups.merge(group.getGroupId(), group, PartitionLister::mergeGroups));
@@ -60,6 +67,36 @@ public record PartitionLister(ClusterControl control) {
             }
             ConcurrentTasks.sleepFor(ClusterControl.RETRY_DELAY);
         }
+    }
+
+    /**
+     * Returns the selected ids of the groups that are written and not deleted. A group with an entry that no listing shows as
+     * committed takes a current read.
+     */
+    public List<String> listExistingGroupIds(Partition partition, KopraClient client, Predicate<String> isSelected) {
+        return selectExistingGroupIds(
+                listGroups(partition, ListGroupsRequest.getDefaultInstance()).stream()
+                        .filter(group -> isSelected.test(group.getGroupId()))
+                        .toList(),
+                new GroupClient(client, control.getTimeout())::isExisting);
+    }
+
+    static List<String> selectExistingGroupIds(List<ListedGroup> groups, Predicate<String> existenceReader) {
+        List<String> undecidedIds = groups.stream()
+                .filter(PartitionLister::hasUndecidedEntries)
+                .map(ListedGroup::getGroupId)
+                .toList();
+        Set<String> confirmedIds =
+                Set.copyOf(ConcurrentTasks.filterItems(undecidedIds, MAX_CONCURRENT_READS, existenceReader));
+        return groups.stream()
+                .filter(group ->
+                        hasUndecidedEntries(group) ? confirmedIds.contains(group.getGroupId()) : !group.getIsAbsent())
+                .map(ListedGroup::getGroupId)
+                .toList();
+    }
+
+    private static boolean hasUndecidedEntries(ListedGroup group) {
+        return group.getLastPosition() > group.getCommitPosition();
     }
 
     /** A node refuses a whole range unless it votes in each shard, and the shards may each have another majority. */

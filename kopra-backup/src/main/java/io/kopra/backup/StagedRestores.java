@@ -13,12 +13,13 @@ import java.util.List;
 /** Finds the groups with the staged rows of an unfinished restore. Those may be copies of rows that were deleted since. */
 public record StagedRestores(ClusterControl control) {
     private static final int MAX_CONCURRENT_REQUESTS = 16;
+    private static final int MAX_CONCURRENT_READS = 256;
     private static final ListGroupsRequest LISTING =
             ListGroupsRequest.newBuilder().setOnlyWithStagedRows(true).build();
 
     /** Throws if any group has staged rows. */
-    void checkNoRowsAreStaged() {
-        List<String> groupIds = listGroupIds();
+    void checkNoRowsAreStaged(KopraClient client) {
+        List<String> groupIds = listGroupIds(client);
         if (!groupIds.isEmpty()) {
             throw new BackupException(
                     "UNAVAILABLE",
@@ -29,7 +30,7 @@ public record StagedRestores(ClusterControl control) {
 
     /** Returns the number of groups whose staged rows it has deleted. Deletes none while a restore of the cluster is unfinished. */
     public int discardStagedRows(KopraClient client) {
-        List<String> groupIds = listGroupIds();
+        List<String> groupIds = listGroupIds(client);
         if (groupIds.isEmpty() || control.fetchCurrentMap().getBackup().getIsRestoring()) {
             return 0;
         }
@@ -38,16 +39,19 @@ public record StagedRestores(ClusterControl control) {
         return groupIds.size();
     }
 
-    private List<String> listGroupIds() {
+    /** A listing also has the groups with undecided entries, so a current read confirms each. */
+    private List<String> listGroupIds(KopraClient client) {
+        GroupClient groupClient = new GroupClient(client, control.getTimeout());
         ShardMap shardMap = control.getShardMap();
         List<Partition> partitions =
                 Partition.listPartitions(shardMap.getShardsCount(), Partition.chooseShardsPerPartition(shardMap, 0));
         PartitionLister lister = new PartitionLister(control);
-        return ConcurrentTasks.mapItems(
+        List<String> listedIds = ConcurrentTasks.mapItems(
                         partitions, MAX_CONCURRENT_REQUESTS, partition -> lister.listGroups(partition, LISTING))
                 .stream()
                 .flatMap(List::stream)
                 .map(ListedGroup::getGroupId)
                 .toList();
+        return ConcurrentTasks.filterItems(listedIds, MAX_CONCURRENT_READS, groupClient::mayHaveStagedRows);
     }
 }

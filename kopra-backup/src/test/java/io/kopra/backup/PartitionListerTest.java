@@ -29,6 +29,28 @@ class PartitionListerTest {
                 .hasMessageContaining("first_shard=3");
     }
 
+    @Test
+    void currentReadDecidesWhetherAGroupWithUndecidedEntriesExists() {
+        List<ListedGroup> groups = List.of(
+                createGroup("written", false, 1),
+                createGroup("absent", true, 1),
+                createGroup("undecided-creation", true, 2),
+                createGroup("undecided-hidden-entry", true, 2),
+                createGroup("undecided-deletion", false, 2));
+
+        assertThat(PartitionLister.selectExistingGroupIds(groups, "undecided-creation"::equals))
+                .containsExactly("written", "undecided-creation");
+    }
+
+    private static ListedGroup createGroup(String groupId, boolean isAbsent, long lastPosition) {
+        return ListedGroup.newBuilder()
+                .setGroupId(groupId)
+                .setIsAbsent(isAbsent)
+                .setCommitPosition(1)
+                .setLastPosition(lastPosition)
+                .build();
+    }
+
     private static List<ListedGroup> listAtMajority(ShardRange shards, List<Integer> joinedShards) {
         if (joinedShards.stream().allMatch(shard -> shard >= shards.getFirstShard() && shard < shards.getEndShard())) {
             throw new KopraException(ErrorCode.NO_MAJORITY, "first_shard=" + shards.getFirstShard());

@@ -82,7 +82,7 @@ public final class Backup {
             addToTotals(
                     manifest,
                     BackupManifest.newBuilder()
-                            .setGroupCount(1)
+                            .setGroupCount(group.getIsUnwritten() ? 0 : 1)
                             .setRowCount(group.getRowCount())
                             .setTotalBytes(group.getStoredBytes())
                             .setUncompressedBytes(group.getSizeBytes())

@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -75,6 +76,15 @@ public final class ConcurrentTasks {
             executor.shutdownNow();
         }
         return IntStream.range(0, items.size()).mapToObj(results::get).toList();
+    }
+
+    /** Returns the items that pass {@code predicate}, in their order. It runs as the function of {@link #mapItems} does. */
+    public static <T> List<T> filterItems(List<T> items, int maxConcurrency, Predicate<T> predicate) {
+        List<Boolean> results = mapItems(items, maxConcurrency, predicate::test);
+        return IntStream.range(0, items.size())
+                .filter(results::get)
+                .mapToObj(items::get)
+                .toList();
     }
 
     public static <T> T callWithPermits(Semaphore permits, int permitCount, Supplier<T> call) {

@@ -3,10 +3,8 @@ package io.kopra.backup.task;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.kopra.api.KopraException;
-import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Consistency;
-import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ExportGroup;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.Query;
@@ -18,7 +16,6 @@ import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.client.ClientOptions;
 import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
-import io.kopra.client.RetryState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -49,6 +46,30 @@ public record GroupClient(KopraClient client, Duration timeout, IntConsumer byte
         return parseChunk(readHead(groupId, 0)).getUsesQueues();
     }
 
+    /** Returns whether the group is written and not deleted, in a current read. */
+    public boolean isExisting(String groupId) {
+        Response response = readHead(groupId, 0);
+        GroupChunk head = parseChunk(response);
+        return response.getPosition() > 0 && !head.getIsDeleted() && !head.getIsUnwritten();
+    }
+
+    /** Returns whether a deletion has removed what the group had committed at {@code position}, and no restore has followed. */
+    public boolean isDeletedSince(String groupId, long position) {
+        return position < parseChunk(readHead(groupId, 0)).getDeletionPosition();
+    }
+
+    /** Returns whether the group has an unfinished restore, or is served by a node of 0.6.0, whose export does not tell. */
+    public boolean mayHaveStagedRows(String groupId) {
+        Response response = readHead(groupId, 0);
+        GroupChunk head = parseChunk(response);
+        return head.getHasStagedRows() || (response.getPosition() > 0 && !head.hasHistoryId());
+    }
+
+    /** Returns the group's position in a current read. */
+    public long readPosition(String groupId) {
+        return readHead(groupId, 0).getPosition();
+    }
+
     /** Passes on the id of each group from which {@code groupId} has applied a message. */
     public void visitSenders(String groupId, Consumer<String> visitor) {
         if (!usesQueues(groupId)) {
@@ -72,20 +93,9 @@ public record GroupClient(KopraClient client, Duration timeout, IntConsumer byte
                 createExport(ExportGroup.newBuilder().setCutEpoch(cutEpoch).setOmitsContents(true)));
     }
 
-    /** If the group refuses an id of this host's time, repeats the commit with a later one. A second entry is harmless. */
+    /** Appends an entry that writes nothing. It takes no position unless the client has to resend it. */
     public void appendEmptyEntry(String groupId) {
-        callGroup(groupId, () -> {
-            CommitOutcome outcome =
-                    resendEmptyCommit(groupId, System.currentTimeMillis()).get();
-            if (outcome instanceof CommitOutcome.Unknown unknown
-                    && unknown.error().getCode() == ErrorCode.TRANSACTION_ID_TOO_OLD) {
-                outcome = resendEmptyCommit(
-                                groupId,
-                                unknown.error().getMinTransactionTimeMillis() + RetryState.ID_TIME_MARGIN_MILLIS)
-                        .get();
-            }
-            return outcome.requireCommitted();
-        });
+        executeCommit(groupId, CommitRequest.newBuilder().setWrites(Writes.getDefaultInstance()));
     }
 
     public void discardStagedRows(String groupId) {
@@ -93,15 +103,6 @@ public record GroupClient(KopraClient client, Duration timeout, IntConsumer byte
                 groupId,
                 CommitRequest.newBuilder()
                         .setRestoreChunk(RestoreChunk.newBuilder().setDiscardsStagedRows(true)));
-    }
-
-    /** A resend appends an entry although it writes nothing. The client sends an id of its caller as a resend. */
-    private CompletableFuture<CommitOutcome> resendEmptyCommit(String groupId, long creationTimeMillis) {
-        CommitRequest commit = CommitRequest.newBuilder()
-                .setTransactionId(TransactionId.generateId(creationTimeMillis).bytes())
-                .setWrites(Writes.getDefaultInstance())
-                .build();
-        return client.getAsyncClient().executeCommit(groupId, commit, timeout);
     }
 
     static ReadRequest.Builder createExport(ExportGroup.Builder query) {

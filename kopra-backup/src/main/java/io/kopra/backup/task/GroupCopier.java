@@ -90,7 +90,7 @@ record GroupCopier(GroupClient client, long cutEpoch, PackWriter packs, MemoryBu
     private ByteString addChunk(GroupEntry.Builder entry, Page page) {
         GroupChunk chunk = page.chunk();
         client.awaitBandwidth(chunk.getSerializedSize());
-        entry.setClientPosition(page.clientPosition());
+        entry.setClientPosition(page.clientPosition()).setIsUnwritten(chunk.getIsUnwritten());
         if (chunk.hasCutPosition()) {
             entry.setLogPosition(chunk.getCutPosition());
         }

@@ -46,17 +46,18 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
                     ? GroupChunk.newBuilder().setStoredState(ByteString.EMPTY).build()
                     : stored.readBatch((int) index, reservation);
             client.awaitBandwidth(chunk.getSerializedSize());
-            if (index == 0) {
+            if (index == 0 && !entry.getIsUnwritten()) {
                 restorePlacement(entry.getGroupId(), chunk);
             }
             RestoreChunk.Builder request = createRequest(settings.getTemplate(), chunk, receiverMarks)
                     .setChunkIndex(index)
+                    .setIsUnwritten(entry.getIsUnwritten())
+                    .setAddsRecordsOnly(group.getAddsRecordsOnly())
                     .setIsLast(index == chunkCount - 1);
             Supplier<CommitOutcome.Committed> commit = () -> client.executeCommit(
                     entry.getGroupId(), CommitRequest.newBuilder().setRestoreChunk(request));
             CommitOutcome.Committed outcome = request.getIsLast()
-                    ? repeatWhileGroupAdvances(
-                            commit, () -> client.readHead(entry.getGroupId(), 0).getPosition())
+                    ? repeatWhileGroupAdvances(commit, () -> client.readPosition(entry.getGroupId()))
                     : commit.get();
             index = getNextChunkIndex(index, chunkCount, outcome);
             position = outcome.position();

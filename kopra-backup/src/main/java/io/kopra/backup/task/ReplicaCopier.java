@@ -25,15 +25,21 @@ record ReplicaCopier(
      * Returns {@code listed} with the group's chunks, or null if the local replica cannot give them.
      *
      * @param minClientPosition that of a current read with the cut's epoch
+     * @param historyId that of the state which that read has exported
      */
     @SuppressWarnings("UnusedVariable") // The assignment of null makes firstChunk unreachable.
     @Nullable
-    GroupEntry copyGroup(GroupEntry listed, long minClientPosition) {
+    GroupEntry copyGroup(GroupEntry listed, long minClientPosition, long historyId) {
         try (TaskHost.GroupView view = host.openGroup(listed.getGroupId(), cutEpoch, minClientPosition)) {
-            if (view == null) {
+            // The position does not show that a replica lacks hidden entries, which have the records of acknowledged
+            // commits.
+            if (view == null || view.getHead().getHistoryId() != historyId) {
                 return null;
             }
-            GroupEntry.Builder entry = listed.toBuilder().clearChunkList().setClientPosition(view.getClientPosition());
+            GroupEntry.Builder entry = listed.toBuilder()
+                    .clearChunkList()
+                    .setClientPosition(view.getClientPosition())
+                    .setIsUnwritten(view.getHead().getIsUnwritten());
             if (view.getHead().hasCutPosition()) {
                 entry.setLogPosition(view.getHead().getCutPosition());
             }

@@ -141,13 +141,21 @@ public final class TaskExecutor {
             if (head.getFullSites() == 0) {
                 return BackupTaskResult.getDefaultInstance();
             }
-            // The response has the current history id, which is not that of the cut if an entry has followed it.
+            if (head.getLacksStagedMessages()) {
+                throw new BackupException(
+                        "RESTORE_UNFINISHED",
+                        "Group %s has not enqueued all messages of a restore; run `kopra backup cancel`, and repeat the backup"
+                                .formatted(listed.getGroupId()));
+            }
+            // Listings have the id of the last entry, also of a hidden one. The response has that of the last visible
+            // one.
+            long historyId = head.getHistoryId() == HistoryIds.NONE ? headResponse.getHistoryId() : head.getHistoryId();
             GroupEntry identified = listed.toBuilder()
-                    .setHistoryId(head.hasCutPosition() ? HistoryIds.NONE : headResponse.getHistoryId())
+                    .setHistoryId(head.hasCutPosition() ? HistoryIds.NONE : historyId)
                     .build();
             Callable<BackupTaskResult> copyGroup = () -> copyBudget.callWithReservation(0, reservation -> {
                 GroupEntry entry = new ReplicaCopier(host, client, cutEpoch, repository, packs, reservation)
-                        .copyGroup(identified, headResponse.getPosition());
+                        .copyGroup(identified, headResponse.getPosition(), head.getHistoryId());
                 if (entry == null) {
                     entry = new GroupCopier(client, cutEpoch, packs, reservation)
                             .copyGroup(identified, head.getUsesQueues());

@@ -1,120 +1,61 @@
 package io.kopra.cli.admin;
 
-import com.google.protobuf.ByteString;
-import io.kopra.api.KopraException;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import io.kopra.api.Shards;
-import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ListGroupsRequest;
-import io.kopra.api.proto.ListGroupsResponse;
-import io.kopra.api.proto.Member;
-import io.kopra.api.proto.Shard;
-import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.ListedGroup;
+import io.kopra.backup.ClusterControl;
+import io.kopra.backup.PartitionLister;
+import io.kopra.backup.repository.Partition;
+import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.client.AdminClient;
-import io.kopra.core.model.SiteSets;
+import io.kopra.client.KopraClient;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
- * Lists every group of a cluster once. A node may lack groups that were created while it was
- * down, so this merges the nodes' lists shard by shard, and requires a majority of each shard's voters.
+ * Lists the groups of a cluster, without its own, a few partitions at a time. An iterator throws unless a majority of a shard's
+ * present voters has listed it.
  */
-public final class GroupLister {
-    private static final int PAGE_GROUPS = 2_000;
+public record GroupLister(PartitionLister lister) {
+    private static final int MAX_CONCURRENT_PARTITIONS = 32;
 
-    private final AdminClient admin;
-    private final ShardMap shardMap;
-    private final ListGroupsRequest filter;
-    private final Duration timeout;
-    private final Map<Integer, NodeCursor> cursors = new HashMap<>();
-
-    public GroupLister(AdminClient admin, ShardMap shardMap, ListGroupsRequest filter, Duration timeout) {
-        this.filter = filter;
-        this.admin = admin;
-        this.shardMap = shardMap;
-        this.timeout = timeout;
-        shardMap.getMembersList().forEach(member -> cursors.put(member.getMemberId(), new NodeCursor(member)));
+    public static GroupLister createLister(AdminClient admin, Duration timeout) throws InterruptedException {
+        return new GroupLister(
+                new PartitionLister(new ClusterControl(admin, ShardMapReader.fetchShardMap(admin, timeout), timeout)));
     }
 
-    /** Shards must be requested in ascending order. */
-    public Set<String> listShard(int shardIndex) {
-        Shard shard = shardMap.getShards(shardIndex);
-        Set<String> groupIds = new TreeSet<>();
-        List<String> failures = new ArrayList<>();
-        for (int site = 0; site < shard.getMemberIdsCount(); site++) {
-            NodeCursor cursor = Objects.requireNonNull(cursors.get(shard.getMemberIds(site)));
-            cursor.collectShard(shardIndex, groupIds);
-            if (cursor.failure != null) {
-                failures.add(cursor.failure);
-            } else if (SiteSets.contains(shard.getJoiningSites(), site)) {
-                failures.add("Node " + cursor.member.getNodeName() + " is still copying the shard");
-            }
-        }
-        if (failures.size() > shard.getMemberIdsCount() / 2) {
-            throw new KopraException(
-                    ErrorCode.NO_MAJORITY, "Too few voters listed shard " + shardIndex + ": " + failures);
-        }
-        return groupIds;
+    /** Returns the ids with {@code prefix} of the groups that are written and not deleted. */
+    public Iterator<String> listExistingGroupIds(KopraClient client, String prefix) {
+        return listPartitions(partition ->
+                lister.listExistingGroupIds(partition, client, id -> id.startsWith(prefix) && isUserGroup(id)));
     }
 
-    /** One node's groups in shard order, read one page ahead. */
-    private final class NodeCursor {
-        private final Member member;
-        private final ArrayDeque<String> groupIds = new ArrayDeque<>();
-        private @Nullable CompletableFuture<ListGroupsResponse> nextPage;
-        private @Nullable String failure;
+    /** Returns the ids of the groups that may have dead letters, deleted or not. */
+    public Iterator<String> listDeadLetterGroupIds() {
+        ListGroupsRequest template =
+                ListGroupsRequest.newBuilder().setRequiresDeadLetters(true).build();
+        return listPartitions(partition -> lister.listGroups(partition, template).stream()
+                .map(ListedGroup::getGroupId)
+                .filter(GroupLister::isUserGroup)
+                .toList());
+    }
 
-        NodeCursor(Member member) {
-            this.member = member;
-            this.nextPage = requestPage(ByteString.EMPTY);
-        }
+    private static boolean isUserGroup(String groupId) {
+        return !groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX);
+    }
 
-        void collectShard(int shardIndex, Set<String> shardGroupIds) {
-            while (hasNextGroup()) {
-                int shard = Shards.computeShard(groupIds.element(), shardMap.getShardsCount());
-                if (shard > shardIndex) {
-                    return;
-                }
-                String groupId = groupIds.remove();
-                if (shard == shardIndex && !groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX)) {
-                    shardGroupIds.add(groupId);
-                }
-            }
-        }
-
-        private boolean hasNextGroup() {
-            while (groupIds.isEmpty() && nextPage != null) {
-                try {
-                    ListGroupsResponse page = nextPage.join();
-                    groupIds.addAll(page.getGroupIdsList());
-                    nextPage = page.getNextPageToken().isEmpty() ? null : requestPage(page.getNextPageToken());
-                } catch (CompletionException exception) {
-                    if (exception.getCause() instanceof KopraException refusal
-                            && refusal.getCode() == ErrorCode.PERMISSION_DENIED) {
-                        throw refusal;
-                    }
-                    failure = String.valueOf(exception.getCause());
-                    nextPage = null;
-                }
-            }
-            return !groupIds.isEmpty();
-        }
-
-        private CompletableFuture<ListGroupsResponse> requestPage(ByteString pageToken) {
-            ListGroupsRequest request = filter.toBuilder()
-                    .setPageToken(pageToken)
-                    .setLimit(PAGE_GROUPS)
-                    .build();
-            return admin.listGroups(member.getAddress(), request, timeout);
-        }
+    private Iterator<String> listPartitions(Function<Partition, List<String>> listPartition) {
+        List<Partition> partitions = Partition.listPartitions(
+                lister.control().getShardMap().getShardsCount(),
+                lister.chooseShardsPerPartition(ListGroupsRequest.getDefaultInstance()));
+        return Iterators.concat(Iterators.transform(
+                Lists.partition(partitions, MAX_CONCURRENT_PARTITIONS).iterator(),
+                batch -> ConcurrentTasks.mapItems(batch, MAX_CONCURRENT_PARTITIONS, listPartition).stream()
+                        .flatMap(List::stream)
+                        .iterator()));
     }
 }

@@ -5,14 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.CommitRequest;
-import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Scan;
-import io.kopra.api.proto.ShardMap;
 import io.kopra.cli.admin.GroupLister;
-import io.kopra.cli.admin.ShardMapReader;
 import io.kopra.cli.framework.CommandError;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
@@ -27,7 +24,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -93,16 +89,8 @@ public final class DeadLetterCommand {
         private CommandResult listCluster(AsyncKopraClient client, Terminal terminal) throws Exception {
             List<Entry> entries = new ArrayList<>();
             try (AdminClient admin = connection.openAdminClient()) {
-                ShardMap shardMap = ShardMapReader.fetchShardMap(admin, connection.getTimeout());
-                ListGroupsRequest filter = ListGroupsRequest.newBuilder()
-                        .setRequiresDeadLetters(true)
-                        .build();
-                GroupLister lister = new GroupLister(admin, shardMap, filter, connection.getTimeout());
                 Iterator<List<String>> batches = Iterators.partition(
-                        IntStream.range(0, shardMap.getShardsCount())
-                                .boxed()
-                                .flatMap(shard -> lister.listShard(shard).stream())
-                                .iterator(),
+                        GroupLister.createLister(admin, connection.getTimeout()).listDeadLetterGroupIds(),
                         MAX_CONCURRENT_READS);
                 while (entries.size() <= maxGroupCount && batches.hasNext()) {
                     for (var read : batches.next().stream()
@@ -119,7 +107,7 @@ public final class DeadLetterCommand {
             return createResult(entries.stream().limit(maxGroupCount).toList(), hasMore);
         }
 
-        /** Yields no entry if only a lagging replica listed the group. */
+        /** Yields no entry if the group was listed for a lagging replica or an undecided entry. */
         private CompletableFuture<List<Entry>> readOldestEntry(AsyncKopraClient client, String receiverId) {
             ReadRequest read = ReadRequest.newBuilder()
                     .addQueries(Query.newBuilder()

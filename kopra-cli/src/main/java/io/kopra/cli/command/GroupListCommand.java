@@ -2,15 +2,14 @@ package io.kopra.cli.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.kopra.api.proto.ListGroupsRequest;
-import io.kopra.api.proto.ShardMap;
 import io.kopra.cli.admin.GroupLister;
-import io.kopra.cli.admin.ShardMapReader;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
 import io.kopra.cli.framework.Text;
 import io.kopra.client.AdminClient;
+import io.kopra.client.KopraClient;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,14 +34,12 @@ final class GroupListCommand implements KopraCommand {
     public CommandResult runCommand(Terminal terminal) throws Exception {
         checkArgument(maxGroupCount > 0, "--limit must be positive, but is %s", maxGroupCount);
         Set<String> groupIds = new TreeSet<>();
-        try (AdminClient admin = connection.openAdminClient()) {
-            ShardMap shardMap = ShardMapReader.fetchShardMap(admin, connection.getTimeout());
-            GroupLister lister =
-                    new GroupLister(admin, shardMap, ListGroupsRequest.getDefaultInstance(), connection.getTimeout());
-            for (int shard = 0; shard < shardMap.getShardsCount() && groupIds.size() <= maxGroupCount; shard++) {
-                lister.listShard(shard).stream()
-                        .filter(id -> id.startsWith(prefix))
-                        .forEach(groupIds::add);
+        try (AdminClient admin = connection.openAdminClient();
+                KopraClient client = new KopraClient(connection.loadConfig())) {
+            Iterator<String> existingIds =
+                    GroupLister.createLister(admin, connection.getTimeout()).listExistingGroupIds(client, prefix);
+            while (groupIds.size() <= maxGroupCount && existingIds.hasNext()) {
+                groupIds.add(existingIds.next());
             }
         }
         boolean hasMore = groupIds.size() > maxGroupCount;

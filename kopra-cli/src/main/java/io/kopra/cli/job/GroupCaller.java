@@ -7,6 +7,7 @@ import io.kopra.api.Jobs;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.RequestError;
+import io.kopra.backup.task.GroupClient;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
@@ -15,7 +16,8 @@ import java.util.Optional;
 
 /**
  * Calls a job's procedure on one group until it is finished. Each step has named ids, so a later run gets the results of
- * the earlier ones. A step's next id is used only after its previous id can never commit.
+ * the earlier ones. A step's next id is used only after its previous id can never commit. A step that a deletion of
+ * the group has undone is skipped, so the first step after it sees the rows that were written since.
  */
 record GroupCaller(KopraClient client, JobStore.Job job, RateLimiter rateLimiter, Duration timeout) {
     /** Returns the error, if the group has failed. */
@@ -23,11 +25,12 @@ record GroupCaller(KopraClient client, JobStore.Job job, RateLimiter rateLimiter
         for (long step = 0; ; step++) {
             switch (runStep(groupId, step)) {
                 case CommitOutcome.Committed committed -> {
-                    if (committed.isResultErased()) {
+                    if (!committed.isResultErased()) {
+                        if (!committed.result().equals(Jobs.CALL_AGAIN)) {
+                            return Optional.empty();
+                        }
+                    } else if (!new GroupClient(client, timeout).isDeletedSince(groupId, committed.position())) {
                         return Optional.of("Step " + step + " has committed, but its result has been erased");
-                    }
-                    if (!committed.result().equals(Jobs.CALL_AGAIN)) {
-                        return Optional.empty();
                     }
                 }
                 case CommitOutcome.Refused refused -> {

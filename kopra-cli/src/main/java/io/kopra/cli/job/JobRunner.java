@@ -3,7 +3,6 @@ package io.kopra.cli.job;
 import com.google.common.util.concurrent.RateLimiter;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.ListGroupsRequest;
-import io.kopra.api.proto.ListedGroup;
 import io.kopra.backup.ClusterControl;
 import io.kopra.backup.PartitionLister;
 import io.kopra.backup.ProgressBar;
@@ -78,13 +77,13 @@ public final class JobRunner {
 
     private PartitionResult visitPartition(
             GroupCaller caller, Partition partition, @Nullable PartitionResult previous) {
-        List<String> groupIds = lister.listGroups(partition, ListGroupsRequest.getDefaultInstance()).stream()
-                .filter(group -> !group.getIsAbsent() || group.getLastPosition() > group.getCommitPosition())
-                .map(ListedGroup::getGroupId)
-                .filter(id -> id.startsWith(caller.job().task().groupPrefix()))
-                .filter(id -> !id.startsWith(Shards.SYSTEM_GROUP_PREFIX) && !id.equals(JobStore.GROUP_ID))
-                .filter(id -> previous == null || previous.failures().containsKey(id))
-                .toList();
+        List<String> groupIds = lister.listExistingGroupIds(
+                partition,
+                store.client(),
+                id -> id.startsWith(caller.job().task().groupPrefix())
+                        && !id.startsWith(Shards.SYSTEM_GROUP_PREFIX)
+                        && !id.equals(JobStore.GROUP_ID)
+                        && (previous == null || previous.failures().containsKey(id)));
         Map<String, String> failures = new ConcurrentHashMap<>();
         ConcurrentTasks.runForEach(
                 groupIds,

@@ -121,7 +121,7 @@ class BackupRestoreTest {
         new GroupClient(client, TIMEOUT).appendEmptyEntry("mailbox");
 
         assertThat(client.getValue("mailbox", KEY, ReadMode.CURRENT, TIMEOUT).position())
-                .isEqualTo(position + 1);
+                .isEqualTo(position);
     }
 
     @Test
@@ -435,7 +435,10 @@ class BackupRestoreTest {
         cluster.runBackupCommand(0, "restore", file, "--all");
 
         assertThat(client.getValue("kept", KEY, ReadMode.CURRENT, TIMEOUT).position())
-                .isEqualTo(position + 2);
+                .isEqualTo(position);
+        ByteString head = executeQuery(client, "kept", Query.newBuilder().setExportGroup(ExportGroup.newBuilder().setOmitsContents(true))).getValue();
+        ByteString state = StoredMessages.parseMessage(GroupChunk.parser(), head).getStoredState();
+        assertThat(StoredMessages.parseMessage(GroupState.parser(), state).getHiddenEntryCount()).isEqualTo(2);
     }
 
     @Test

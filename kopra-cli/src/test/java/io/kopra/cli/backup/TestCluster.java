@@ -2,6 +2,7 @@ package io.kopra.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import io.kopra.api.proto.Member;
@@ -106,6 +107,15 @@ final class TestCluster implements AutoCloseable {
 
     JsonObject fetchStatus() {
         return runCommand(0, List.of("status", "--config", configFile.toString(), "--timeout", "30"));
+    }
+
+    List<String> listGroupIds() {
+        return runCommand(0, List.of("group", "list", "--config", configFile.toString(), "--timeout", "30"))
+                .getAsJsonArray("groups")
+                .asList()
+                .stream()
+                .map(JsonElement::getAsString)
+                .toList();
     }
 
     JsonObject eraseDeletedData(int expectedExitStatus) {

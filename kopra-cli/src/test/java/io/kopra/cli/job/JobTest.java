@@ -82,6 +82,18 @@ class JobTest {
     }
 
     @Test
+    void finishesAGroupThatWasDeletedAndWrittenAgain() {
+        cli.runJson("put", "user/a", "refuse", "final").requireSuccess();
+        cli.runJson(RUN).requireError(1, "JOB_FAILED", "1 group");
+        cli.runJson("group", "delete", "user/a").requireSuccess();
+        cli.runJson("put", "user/a", "name", "x").requireSuccess();
+
+        cli.runJson(RUN).requireSuccess();
+
+        assertThat(readCount("user/a")).isEqualTo(3);
+    }
+
+    @Test
     void emptyPrefixOmitsTheClustersOwnGroups() {
         String jarGroupId = Shards.JAR_GROUP_PREFIX + "0".repeat(64);
         cli.runJson("put", jarGroupId, "chunk", "x").requireSuccess();

@@ -11,6 +11,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
 import io.kopra.core.membership.copy.HeaderCheckpoints;
+import io.kopra.core.model.GroupExistence;
 import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupHeader;
@@ -18,6 +19,7 @@ import io.kopra.core.proto.GroupState;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.transaction.GroupExport;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -95,28 +97,33 @@ record GroupListing(NodeRuntime runtime, Topology topology, ReplicaCache replica
             }
             GroupHeader header = StoredMessages.parseMessage(GroupHeader.parser(), value);
             GroupState state = header.getState();
-            boolean isSelected = request.getRequiresDeadLetters()
-                    ? state.getDeadLetterCount() > 0
-                    : request.getIncludesDeleted() || !state.getIsDeleted();
+            boolean hasUndecidedEntries = header.getLastPosition() > header.getCommitPosition();
             // A group with only a promise here may have an entry at a voter that is unreachable.
-            if ((header.getLastPosition() > state.getHiddenEntryCount()
-                            || request.getOnlyWithBeforeImages()
-                            || request.hasShards())
-                    && isSelected
-                    && (!request.getOnlyWithStagedRows()
-                            || state.getStagingStartPosition() != 0
-                            || state.hasMessageStaging())
-                    && (!request.getOnlyWithBeforeImages() || state.getCut().getHasSavedRows())) {
+            boolean isCandidate = !GroupExistence.isUnwritten(state)
+                    || hasUndecidedEntries
+                    || request.getOnlyWithBeforeImages()
+                    || request.hasShards();
+            if (isCandidate
+                    && (matchesFilters(request, state) || (hasUndecidedEntries && request.getIncludesUndecided()))) {
                 page.addGroupsBuilder()
                         .setGroupId(StoreKeys.parseGroupId(key))
                         .setLastPosition(header.getLastPosition())
                         .setCommitPosition(header.getCommitPosition())
                         .setHistoryId(HistoryChain.getHistoryId(header.getCommitPosition(), state))
-                        .setIsAbsent(state.getIsDeleted() || header.getCommitPosition() <= state.getHiddenEntryCount())
+                        .setIsAbsent(GroupExistence.isAbsent(state))
                         .setHomeSite(state.getPlacement().getHomeSite());
             }
             return true;
         });
         return page.build();
+    }
+
+    private static boolean matchesFilters(ListGroupsRequest request, GroupState state) {
+        boolean isSelected = request.getRequiresDeadLetters()
+                ? state.getDeadLetterCount() > 0
+                : request.getIncludesDeleted() || !state.getIsDeleted();
+        return isSelected
+                && (!request.getOnlyWithStagedRows() || GroupExport.hasStagedRows(state))
+                && (!request.getOnlyWithBeforeImages() || state.getCut().getHasSavedRows());
     }
 }

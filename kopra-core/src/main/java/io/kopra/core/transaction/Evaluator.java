@@ -15,6 +15,7 @@ import io.kopra.api.proto.Step;
 import io.kopra.api.proto.TimerChange;
 import io.kopra.api.proto.Writes;
 import io.kopra.core.model.ClusterVersions;
+import io.kopra.core.model.GroupExistence;
 import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.ShardRecords;
@@ -221,8 +222,14 @@ public final class Evaluator {
                 response.setError(exception.getError());
             }
         }
-        boolean changesGroup = entry.hasMutations() || (commit.hasSetPlacement() && !response.hasError());
-        if (!changesGroup && !mayHaveOtherCopy(commit)) {
+        boolean changesGroup =
+                (entry.hasMutations() && !commit.getRestoreChunk().getAddsRecordsOnly())
+                        || (commit.hasSetPlacement() && !response.hasError());
+        boolean isUnwritten = changesGroup
+                ? Restores.undoesAllWrites(commit.getRestoreChunk())
+                : GroupExistence.isUnwritten(context.state());
+        entry.getState().setIsUnwritten(isUnwritten && isVersionEnabled.test(ClusterVersions.RELEASE_0_7));
+        if (!changesGroup && !needsPosition(call, response.getError(), context)) {
             response.setPosition(context.getClientPosition()).setHistoryId(context.getVisibleHistoryId());
             return finishWithoutWrites(call, response.build(), entry);
         }
@@ -257,16 +264,30 @@ public final class Evaluator {
     }
 
     /**
-     * Ends the first copy of a commit that changes nothing. A repeat of a success must not execute, so that gets a record.
-     * A refusal needs none, and nodes repeat no answered commit of the system group.
+     * Ends a commit that changes nothing, and takes no position. A repeat of a success must not execute, so that gets a record.
+     * The refusal of a first copy needs none, and nodes repeat no answered commit of the system group.
      */
     private Evaluation finishWithoutWrites(Call call, Response response, EntryBuilder entry) {
-        if (response.hasError() || ShardRecords.isSystemGroup(call.getRequest().getGroupId())) {
+        if (!mayHaveOtherCopy(call.getRequest().getCommit())
+                && (response.hasError()
+                        || ShardRecords.isSystemGroup(call.getRequest().getGroupId()))) {
             return new Evaluation.Answer(response);
         }
         HiddenEntries.hideEntry(entry.getState(), response.getHistoryId());
         transactionRecords.recordResponse(call.getRequest().getCommit(), response, entry);
         return entry.buildAppend(response);
+    }
+
+    /**
+     * Returns whether the record of a commit that changes nothing takes a position. A user's group at position 0 stays there, with
+     * two exceptions: clients take {@code PERMISSION_DENIED} as final only above that position, and a retry token is a visible history id.
+     */
+    private static boolean needsPosition(Call call, RequestError error, EvaluationContext context) {
+        return mayHaveOtherCopy(call.getRequest().getCommit())
+                && (context.getClientPosition() > 0
+                        || ShardRecords.isSystemGroup(call.getRequest().getGroupId())
+                        || error.getCode() == ErrorCode.PERMISSION_DENIED
+                        || error.getIsRetryable());
     }
 
     private static boolean lacksHistoryId(CommitRequest commit) {
@@ -330,6 +351,7 @@ public final class Evaluator {
             Inbox.addDeadLetter(delivery, message, groupId, error, entry);
         }
         Inbox.raiseMark(mark, delivery.getSequence(), entry);
+        entry.getState().clearIsUnwritten();
         Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);
         return entry.buildAppend(entry.createResponse().build());
     }

@@ -17,6 +17,7 @@ import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.GroupExistence;
 import io.kopra.core.proto.GroupCut;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.MessageSequence;
@@ -80,8 +81,14 @@ public final class GroupExport {
         state = cut.getState();
         rows = new CutRows(cut, currentRows);
         boolean isCreatedAfterCut = fields.hasCutPosition() && fields.getCutPosition() == 0;
+        long deletionPosition = state.getLastDeletion().getPosition();
         head = fields.setStoredState(state.toByteString())
                 .setIsDeleted(state.getIsDeleted())
+                .setDeletionPosition(deletionPosition >= state.getLastRestore().getPosition() ? deletionPosition : 0)
+                .setHasStagedRows(hasStagedRows(state))
+                .setIsUnwritten(GroupExistence.isUnwritten(state))
+                .setHistoryId(state.getHistoryId())
+                .setLacksStagedMessages(StagedMessages.isEnqueuing(state))
                 .setHomeSite(state.getPlacement().getHomeSite())
                 .setFullSites(state.getPlacement().getFullSites())
                 .setHasOutboxMessages(state.getOutboxMessageCount() > 0)
@@ -90,6 +97,11 @@ public final class GroupExport {
                         || (!isCreatedAfterCut && hasMarks(rows)))
                 .build();
         spaces = isCreatedAfterCut ? List.of() : listExportedSpaces(state);
+    }
+
+    /** Returns whether a group with {@code state} has an unfinished restore. */
+    public static boolean hasStagedRows(GroupState state) {
+        return state.getStagingStartPosition() != 0 || state.hasMessageStaging();
     }
 
     /** Release 0.1.0 did not set {@code uses_queues}. */

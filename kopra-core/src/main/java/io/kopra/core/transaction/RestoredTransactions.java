@@ -114,6 +114,34 @@ final class RestoredTransactions {
         }
     }
 
+    /**
+     * Adds the records of {@code chunk} that are of position 0 to a group at that position, for which they hold as well. The
+     * group's own records win.
+     */
+    static void addInitialRecords(RestoreChunk chunk, Authority authority, EntryBuilder entry) {
+        GroupState backupState = parseInput(GroupState.parser(), chunk.getStoredState(), "stored_state");
+        checkFloor(computeBackupFloor(backupState), authority, entry.getContext());
+        GroupState.Builder state = entry.getState();
+        for (Row row : chunk.getTransactionRowsList()) {
+            if (!RowSpace.isTransactionKey(row.getKey(), backupState)) {
+                continue;
+            }
+            TransactionId id = new TransactionId(RowSpace.decodeKey(row.getKey()));
+            TransactionRecord record = parseInput(TransactionRecord.parser(), row.getValue(), "transaction_rows");
+            if (record.getPosition() == 0
+                    && record.getError().getCode() != ErrorCode.UNRECOGNIZED
+                    && TransactionRecords.findRecord(id, entry.getContext()) == null) {
+                entry.addMutation(RowSpace.TRANSACTION_IDS.createPut(
+                        id.bytes(), record.toBuilder().clearHistoryId().build().toByteString()));
+                if (!id.isNamed()) {
+                    state.setHighestTransactionMillis(
+                            Math.max(state.getHighestTransactionMillis(), id.getCreationTimeMillis()));
+                }
+            }
+        }
+        TransactionRecords.deleteRecordsBefore(computeBackupFloor(backupState), entry);
+    }
+
     /** A floor is never lowered. Only an admin may raise it above the clock, which may be behind during a restore. */
     private static void checkFloor(long floorMillis, Authority authority, EvaluationContext context) {
         if (floorMillis < 0 || floorMillis >= NAMED_ID_MILLIS) {

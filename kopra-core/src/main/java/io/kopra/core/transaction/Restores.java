@@ -38,6 +38,12 @@ final class Restores {
         if (chunk.getGeneration() != 0) {
             ClusterRestores.checkChunk(chunk, authority, state);
         }
+        if (chunk.getAddsRecordsOnly()) {
+            if (entry.getContext().getClientPosition() == 0) {
+                RestoredTransactions.addInitialRecords(chunk, authority, entry);
+            }
+            return chunk.getIsLast() ? COMPLETE : Counters.encodeCounter(chunk.getChunkIndex() + 1);
+        }
         if (chunk.getRestoreId() != 0
                 && chunk.getRestoreId() == state.getLastRestore().getRestoreId()) {
             return COMPLETE;
@@ -84,6 +90,14 @@ final class Restores {
             StagedMessages.discardMessages(entry);
         }
         return chunk.getIsLast() ? COMPLETE : Counters.encodeCounter(chunk.getChunkIndex() + 1);
+    }
+
+    /** Returns whether {@code chunk}, once applied, has returned the group to a state before its first write. */
+    static boolean undoesAllWrites(RestoreChunk chunk) {
+        return chunk.getIsUnwritten()
+                && chunk.getIsLast()
+                && chunk.getGeneration() != 0
+                && !chunk.getDiscardsStagedRows();
     }
 
     private static void switchSpaces(RestoreChunk lastChunk, String groupId, EntryBuilder entry) {

@@ -155,9 +155,11 @@ final class TransactionRecords {
         if (restorePosition > (record == null ? 0 : record.getPosition())) {
             TransactionRecord restored = readRecord(RowSpace.getRestoredIdSpace(state), id, context);
             if (restored != null) {
+                // Clients take PERMISSION_DENIED as final only above position 0.
+                long minPosition = restored.getError().getCode() == ErrorCode.PERMISSION_DENIED ? 1 : 0;
                 // The backup of another group can have positions that this one has not reached.
                 return applyDeletion(restored, /* isRestored= */ true, state).toBuilder()
-                        .setPosition(Math.clamp(restored.getPosition(), 1, restorePosition))
+                        .setPosition(Math.clamp(restored.getPosition(), minPosition, restorePosition))
                         .build();
             }
         }

@@ -120,6 +120,16 @@ public final class WatchRegistry {
         }
     }
 
+    /** Ends the watches of one group that have collected no response. */
+    public void failUnansweredWatches(String groupId, RequestError error) {
+        for (Watch watch = firstWatches.get(groupId); watch != null; watch = watch.next) {
+            if (!watch.hasResponse()) {
+                queueResponse(watch);
+                watch.reportError(error.getCode(), error.getMessage());
+            }
+        }
+    }
+
     /** Ends each watch whose group matches {@code isAffected}. It visits every watch. */
     public void failWatches(Predicate<String> isAffected, ErrorCode code, String message) {
         for (Watch watch : watchesByDeadline) {

@@ -155,10 +155,7 @@ public final class WatchService {
             call.sendError(ErrorCode.POSITION_TOO_OLD, "The group was deleted at position " + deletionPosition);
             return;
         }
-        Placement placement = replica.getPlacement();
-        if (afterPosition == position
-                && Placements.isAssigned(placement)
-                && !Placements.isRowSite(placement, topology.getSite())) {
+        if (afterPosition == position && isWitness(replica)) {
             // The replica has committed this site's demotion since the call was routed, so it may get no further entry.
             call.routeAgain();
             return;
@@ -189,6 +186,10 @@ public final class WatchService {
             } else {
                 // The state, and so the history id, may be that of a later position.
                 registry.failWatchesBelow(replica.getGroupId(), position, CATCHING_UP.getError());
+            }
+            if (isWitness(replica)) {
+                // A hidden entry can change the placement too, and leaves the position as it was.
+                registry.failUnansweredWatches(replica.getGroupId(), CATCHING_UP.getError());
             }
             repairIfBehind(replica);
             registry.sendResponses(runtime.getNowNanos());
@@ -223,6 +224,12 @@ public final class WatchService {
         }
         // Responding before the deadline lets the caller tell an idle group from a dead node.
         registry.sendResponses(runtime.getNowNanos() + runtime.intervals().getTickNanos());
+    }
+
+    /** Returns whether the committed placement gives this site no rows, so that it may get no further entry. */
+    private boolean isWitness(Replica replica) {
+        Placement placement = replica.getPlacement();
+        return Placements.isAssigned(placement) && !Placements.isRowSite(placement, topology.getSite());
     }
 
     private void repairIfBehind(Replica replica) {

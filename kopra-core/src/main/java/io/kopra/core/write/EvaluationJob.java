@@ -10,9 +10,11 @@ import io.kopra.core.execution.JobQueue;
 import io.kopra.core.execution.LargeJobException;
 import io.kopra.core.execution.LargeWrites;
 import io.kopra.core.execution.MeteredReader;
+import io.kopra.core.model.GroupExistence;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.Placement;
 import io.kopra.core.replica.RowOverlay;
 import io.kopra.core.replica.RowView;
 import io.kopra.core.routing.PendingCall;
@@ -74,6 +76,10 @@ final class EvaluationJob {
     private volatile @Nullable CallControl runningCall;
     private WriteQueue.@Nullable LargeCall largeCall;
     private long finalPermitBytes;
+
+    /** Replaces the placement of an entry that leaves the group written. It is set before the job is submitted. */
+    @Nullable
+    Placement creationPlacement;
 
     // Used by the event loop only.
     boolean isFinished;
@@ -182,7 +188,12 @@ final class EvaluationJob {
                 new Result(
                         response,
                         Entry.newBuilder()
-                                .setState(state)
+                                .setState(
+                                        creationPlacement == null || GroupExistence.isUnwritten(state)
+                                                ? state
+                                                : state.toBuilder()
+                                                        .setPlacement(creationPlacement)
+                                                        .build())
                                 .setEffects(effects)
                                 .setPreviousHistoryId(logEnd.getHistoryId())
                                 .build());

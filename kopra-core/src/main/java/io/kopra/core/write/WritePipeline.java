@@ -1,6 +1,7 @@
 package io.kopra.core.write;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.HistoryIds;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
@@ -15,6 +16,8 @@ import io.kopra.core.execution.CrashSuspicion;
 import io.kopra.core.execution.JobQueue;
 import io.kopra.core.execution.LargeWrites;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.GroupExistence;
+import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.HistoryPoints;
 import io.kopra.core.model.Placements;
@@ -268,6 +271,8 @@ public final class WritePipeline {
                 maxBytes,
                 permit,
                 largeWrites.getProcedurePermit(firstCall.getCall(), permit));
+        job.creationPlacement =
+                findCreationPlacement(replica, voters, inputs.getFirst().call(), placement);
         queue.job = job;
         queue.grantedPermit = null;
         submitJob(replica, job);
@@ -279,6 +284,11 @@ public final class WritePipeline {
                 .setHistoryId(HistoryChain.computeEntryId(
                         previousId, localVoter.hashProposer(replica), Placements.encodeSites(placement)))
                 .clearBallotHash();
+        if (replica.getLastPosition() <= state.getHiddenEntryCount()
+                && !ShardRecords.isSystemGroup(replica.getGroupId())) {
+            // The group stays at position 0.
+            HiddenEntries.hideEntry(state, HistoryIds.NONE);
+        }
         proposeEntries(
                 replica,
                 List.of(Entry.newBuilder()
@@ -344,8 +354,8 @@ public final class WritePipeline {
         boolean hasSpace = (!runtime.isDiskFull() && voters.hasWritableMajority(false))
                 || ShardRecords.isSystemGroup(replica.getGroupId());
         boolean hasLargePermit = permit.isHeld();
-        // A part of a permit covers one call.
-        int maxCallCount = hasLargePermit && !permit.isWhole() ? 1 : MAX_CALLS_PER_JOB;
+        // A part of a permit covers one call. A job has one placement for a group's first write.
+        int maxCallCount = (hasLargePermit && !permit.isWhole()) || isUnwritten(replica) ? 1 : MAX_CALLS_PER_JOB;
         while (!queue.waitingCalls.isEmpty() && inputs.size() < maxCallCount) {
             PendingCall call = queue.waitingCalls.element();
             CommitRequest commit = call.getRequest().getCommit();
@@ -377,6 +387,25 @@ public final class WritePipeline {
                 ? policy.chooseFirstPlacement(
                         replica, voters, findClientSiteName(inputs.getFirst().call()))
                 : policy.choosePlacement(replica, voters);
+    }
+
+    private static boolean isUnwritten(Replica replica) {
+        return GroupExistence.isUnwritten(replica.getStateAt(replica.getLastPosition()));
+    }
+
+    /**
+     * Returns the placement that the group gets if {@code call} is its first write, or null for {@code placement}. Entries that wrote
+     * nothing may have assigned that one, with the home at another client's site.
+     */
+    private @Nullable Placement findCreationPlacement(
+            Replica replica, VoterSet voters, PendingCall call, Placement placement) {
+        if (replica.getLastPosition() == 0
+                || !isUnwritten(replica)
+                || call.getRequest().getCommit().hasSetPlacement()) {
+            return null;
+        }
+        Placement firstPlacement = policy.chooseFirstPlacement(replica, voters, findClientSiteName(call));
+        return firstPlacement.getHomeSite() == placement.getHomeSite() ? null : firstPlacement;
     }
 
     /** A node on standby forwards its clients' commits, also those that create groups. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.proto.BackupState;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ExportGroup;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.OutboxMessage;
@@ -57,6 +58,20 @@ class CancelledRestoreTest {
         cancelRestore();
 
         assertThat(listOutboxArguments()).containsExactly("restored0", "restored1");
+    }
+
+    @Test
+    void exportReportsTheMessagesThatAreStillStaged() {
+        assertThat(group.exportChunk(ExportGroup.getDefaultInstance()).getLacksStagedMessages())
+                .isFalse();
+        assertThat(submitChunk(1, true)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+        assertThat(group.exportChunk(ExportGroup.getDefaultInstance()).getLacksStagedMessages())
+                .isTrue();
+
+        cancelRestore();
+
+        assertThat(group.exportChunk(ExportGroup.getDefaultInstance()).getLacksStagedMessages())
+                .isFalse();
     }
 
     private void cancelRestore() {

@@ -81,18 +81,19 @@ class TransactionIdsTest {
 
     @Test
     void recordsStaleResendOnlyIfItsBasePositionIsAhead() {
+        group.submitCall(createCall(createPut("first", "value")));
         CommitRequest.Builder earlyCommit =
-                createPut("key", "value").setBasePosition(1).setHistoryId(HistoryChain.UNKNOWN_ID);
+                createPut("key", "value").setBasePosition(2).setHistoryId(HistoryChain.UNKNOWN_ID);
         Call firstCopy = createCall(earlyCommit);
         Response refusal = group.submitCall(createCall(earlyCommit.setIsResend(true)));
         assertThat(refusal.getError().getCode()).isEqualTo(ErrorCode.STALE_POSITION);
-        assertThat(group.getPosition()).isEqualTo(1);
+        assertThat(group.getPosition()).isEqualTo(2);
         assertThat(group.submitCall(firstCopy)).isEqualTo(refusal);
 
         Response lateResponse = group.submitCall(
                 createCall(createPut("key", "value").setBasePosition(0).setIsResend(true)));
         assertThat(lateResponse.getError().getCode()).isEqualTo(ErrorCode.STALE_POSITION);
-        assertThat(group.getPosition()).isEqualTo(1);
+        assertThat(group.getPosition()).isEqualTo(2);
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ListGroupsResponse;
+import io.kopra.api.proto.ListedGroup;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.ShardRange;
 import java.util.ArrayList;
@@ -24,6 +25,23 @@ class ListingScenarioTest {
         for (int count = 0; count < 5; count++) {
             assertRestartChangesNoPage();
         }
+    }
+
+    @Test
+    void groupWithAnUndecidedEntryPassesEveryFilter() {
+        ListGroupsRequest.Builder request = ListGroupsRequest.newBuilder()
+                .setShards(ShardRange.newBuilder().setEndShard(4))
+                .setOnlyWithStagedRows(true)
+                .setIncludesUndecided(true);
+        assertThat(listPage(request).getGroupsList()).isEmpty();
+
+        script.dropMessages(sent -> sent.receiverSite() != B || sent.senderSite() != A);
+        script.submit(A, script.createWrite(ScriptedCluster.GROUP_ID));
+        script.runFor(LEASE_NANOS / 4);
+
+        assertThat(listPage(request).getGroupsList())
+                .map(ListedGroup::getGroupId)
+                .contains(ScriptedCluster.GROUP_ID);
     }
 
     private void assertRestartChangesNoPage() {

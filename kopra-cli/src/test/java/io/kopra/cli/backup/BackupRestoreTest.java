@@ -436,9 +436,16 @@ class BackupRestoreTest {
 
         assertThat(client.getValue("kept", KEY, ReadMode.CURRENT, TIMEOUT).position())
                 .isEqualTo(position);
-        ByteString head = executeQuery(client, "kept", Query.newBuilder().setExportGroup(ExportGroup.newBuilder().setOmitsContents(true))).getValue();
-        ByteString state = StoredMessages.parseMessage(GroupChunk.parser(), head).getStoredState();
-        assertThat(StoredMessages.parseMessage(GroupState.parser(), state).getHiddenEntryCount()).isEqualTo(2);
+        ByteString head = executeQuery(
+                        client,
+                        "kept",
+                        Query.newBuilder()
+                                .setExportGroup(ExportGroup.newBuilder().setOmitsContents(true)))
+                .getValue();
+        ByteString state =
+                StoredMessages.parseMessage(GroupChunk.parser(), head).getStoredState();
+        assertThat(StoredMessages.parseMessage(GroupState.parser(), state).getHiddenEntryCount())
+                .isEqualTo(2);
     }
 
     @Test

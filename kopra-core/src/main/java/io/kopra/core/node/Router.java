@@ -119,20 +119,33 @@ public final class Router {
         }
     }
 
-    /** A witness or a standby site does not get every entry, so it passes a watch to the nearest full site. */
+    /** A site without rows or on standby does not get every entry, so it passes a watch to the nearest full site. */
     private void routeWatch(Replica replica, VoterSet voters, PendingCall call) {
         Placement placement = replica.getPlacement();
         int standbySites = voters.getStandbySites(replica.getShard());
         int caughtUpSites = Placements.getRowSites(placement) & voters.getLiveSites() & ~standbySites;
         boolean prefersOtherSite = SiteSets.contains(standbySites, topology.getSite())
                 && (caughtUpSites & ~call.getOrigin().declinedSites()) != 0;
-        if (!Placements.isAssigned(placement)
-                || (Placements.isRowSite(placement, topology.getSite()) && !prefersOtherSite)) {
+        // A demoted site ends its watches with an error later, so it serves only those that a full site has passed on.
+        boolean shouldServe = Placements.isRowSite(placement, topology.getSite())
+                ? !prefersOtherSite
+                : leaderChoice.mayHaveOnlyRows(replica, voters)
+                        && (Placements.getRowSites(placement) & call.getOrigin().declinedSites()) != 0;
+        if (!Placements.isAssigned(placement) || (shouldServe && replica.hasRows())) {
             watches.serveWatch(replica, voters, call);
-        } else if (voters.hasLiveMajority()) {
+            return;
+        }
+        // This choice falls back on the demoted sites, which may have the only rows.
+        int site = replica.isChangingRowSites() && !replica.hasRows()
+                ? leaderChoice.chooseLeaderSite(
+                        replica, voters, call.getOrigin().declinedSites())
+                : LeaderChoice.NO_SITE;
+        if (!voters.hasLiveMajority()) {
+            CallTable.failWithoutMajority(call, voters);
+        } else if (site == LeaderChoice.NO_SITE) {
             forwarder.forwardToFullSite(call, voters, placement);
         } else {
-            CallTable.failWithoutMajority(call, voters);
+            forwarder.forwardToSite(call, voters, site);
         }
     }
 

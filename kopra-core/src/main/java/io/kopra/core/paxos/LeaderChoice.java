@@ -136,7 +136,7 @@ public final class LeaderChoice {
      * Returns whether this site is being demoted while a row site is down, or all have full disks. The live row sites may all be
      * copying its rows, or lack the space for them.
      */
-    private boolean mayHaveOnlyRows(Replica replica, VoterSet voters) {
+    public boolean mayHaveOnlyRows(Replica replica, VoterSet voters) {
         int rowSites = Placements.getRowSites(replica.getPlacement());
         return replica.isChangingRowSites()
                 && !SiteSets.contains(rowSites, topology.getSite())

@@ -95,7 +95,7 @@ final class ReceiptQueue {
 
     /**
      * The youngest receipts of a group that is being written are left to its next write. Otherwise every cleanup of
-     * such a group would append an entry, and make its optimistic transactions stale.
+     * such a group would append an entry.
      */
     private void startCleanupIfDue() {
         if (isCleaning || countReceipts() == 0) {

@@ -14,6 +14,7 @@ import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
+import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.GroupCut;
 import io.kopra.core.proto.GroupState;
@@ -99,6 +100,8 @@ public final class BackupCuts {
         state.getCutBuilder().setHasSavedRows(true);
         if (!isComplete) {
             state.setHistoryId(append.state().getHistoryId());
+            // The write's base position must still be current for its retry.
+            HiddenEntries.hideEntry(state, context.getVisibleHistoryId());
             effects.clear();
         }
         effects.addAllMutations(collector.savedRows.values());

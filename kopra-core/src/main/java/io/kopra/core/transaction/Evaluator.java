@@ -376,9 +376,13 @@ public final class Evaluator {
     private static Evaluation decideCleanup(Call call, EvaluationContext context) {
         EntryBuilder entry = new EntryBuilder(context, call);
         Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);
-        return entry.hasMutations() || call.getOutboxCleanup().getIsForced()
-                ? entry.buildAppend(entry.createResponse().build())
-                : new Evaluation.Answer(context.createResponse().build());
+        Response response = context.createResponse().build();
+        if (!entry.hasMutations() && !call.getOutboxCleanup().getIsForced()) {
+            return new Evaluation.Answer(response);
+        }
+        // No transaction reads the outbox, so none becomes stale.
+        HiddenEntries.hideEntry(entry.getState(), response.getHistoryId());
+        return entry.buildAppend(response);
     }
 
     private static RequestError createStaleError(CommitRequest commit, EvaluationContext context) {

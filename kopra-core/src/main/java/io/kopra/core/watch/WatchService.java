@@ -155,7 +155,11 @@ public final class WatchService {
             call.sendError(ErrorCode.POSITION_TOO_OLD, "The group was deleted at position " + deletionPosition);
             return;
         }
-        if (afterPosition == position && isWitness(replica)) {
+        Placement placement = replica.getPlacement();
+        boolean canGoToRowSite = Placements.isAssigned(placement)
+                && !Placements.isRowSite(placement, topology.getSite())
+                && (Placements.getRowSites(placement) & call.getOrigin().declinedSites()) == 0;
+        if (afterPosition == position && (canGoToRowSite || mayMissEntries(replica))) {
             // The replica has committed this site's demotion since the call was routed, so it may get no further entry.
             call.routeAgain();
             return;
@@ -187,7 +191,7 @@ public final class WatchService {
                 // The state, and so the history id, may be that of a later position.
                 registry.failWatchesBelow(replica.getGroupId(), position, CATCHING_UP.getError());
             }
-            if (isWitness(replica)) {
+            if (mayMissEntries(replica)) {
                 // A hidden entry can change the placement too, and leaves the position as it was.
                 registry.failUnansweredWatches(replica.getGroupId(), CATCHING_UP.getError());
             }
@@ -226,10 +230,12 @@ public final class WatchService {
         registry.sendResponses(runtime.getNowNanos() + runtime.intervals().getTickNanos());
     }
 
-    /** Returns whether the committed placement gives this site no rows, so that it may get no further entry. */
-    private boolean isWitness(Replica replica) {
+    /** Only a site with rows gets every entry. A demoted one does until the new full sites have the rows. */
+    private boolean mayMissEntries(Replica replica) {
         Placement placement = replica.getPlacement();
-        return Placements.isAssigned(placement) && !Placements.isRowSite(placement, topology.getSite());
+        return Placements.isAssigned(placement)
+                && !Placements.isRowSite(placement, topology.getSite())
+                && !(replica.hasRows() && replica.isChangingRowSites());
     }
 
     private void repairIfBehind(Replica replica) {

@@ -78,6 +78,7 @@ class BackupCutsTest {
         setCutEpoch(7);
 
         Call delete = createCall(createGroupDelete());
+        long position = group.createContext().getClientPosition();
         int refusalCount = 0;
         while (group.submitCall(delete).getError().getCode() == ErrorCode.UNAVAILABLE) {
             assertThat(exportGroup(0).getRowsCount()).isEqualTo(60);
@@ -85,6 +86,7 @@ class BackupCutsTest {
         }
 
         assertThat(refusalCount).isEqualTo(4);
+        assertThat(group.createContext().getClientPosition()).isEqualTo(position + 1);
         assertThat(group.listUserRows()).isEmpty();
         assertThat(exportGroup(7).equals(expected)).isTrue();
         assertThat(group.log.stream().mapToInt(Effects::getSerializedSize).max().orElseThrow())

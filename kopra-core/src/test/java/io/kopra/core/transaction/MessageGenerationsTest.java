@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.DeliveryMarks;
+import io.kopra.api.ReadVersion;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ExportGroup;
 import io.kopra.api.proto.ExportedMessage;
@@ -59,6 +60,17 @@ class MessageGenerationsTest {
         }
 
         assertThat(appliedArguments).map(Integer::valueOf).isEqualTo(proposerIds);
+    }
+
+    @Test
+    void cleanupTakesNoPosition() {
+        MessageSequence sequence = enqueueMessage(sender, 7);
+        ReadVersion version = sender.createContext().getReadVersion();
+
+        submitReceipt(sequence);
+
+        assertThat(sender.state.getOutboxMessageCount()).isZero();
+        assertThat(sender.createContext().getReadVersion()).isEqualTo(version);
     }
 
     @Test

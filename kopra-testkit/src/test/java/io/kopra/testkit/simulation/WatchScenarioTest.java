@@ -39,6 +39,43 @@ class WatchScenarioTest {
                 .containsExactly(position);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void watchAtAFullSiteThatStillCopiesItsRowsSeesTheChange(boolean hasOnlyDemotedSitesWithRows) {
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        script.dropCopyMessages(sent -> sent.isRowChunk());
+        SetPlacement.Builder placement =
+                SetPlacement.newBuilder().setHomeSite("e").addAllFullSites(List.of("c", "d", "e"));
+        long placementPosition = script.awaitSuccesses(List.of(script.execute(
+                        A,
+                        script.createRequest(GROUP_ID)
+                                .setCommit(script.testbed
+                                        .client()
+                                        .createCommit(script.testbed.registry().allocateId())
+                                        .setSetPlacement(placement))
+                                .build())))
+                .getFirst()
+                .getPosition();
+        if (hasOnlyDemotedSitesWithRows) {
+            script.getMachine(C).cutPower();
+        }
+        script.runFor(2 * LEASE_NANOS);
+        assertThat(script.describeReplica(GROUP_ID, E).getHasRows()).isFalse();
+
+        PendingResponse watch = script.submit(
+                E,
+                script.createRequest(GROUP_ID)
+                        .setWatch(script.createWatchAfter(GROUP_ID, placementPosition))
+                        .build());
+        script.runFor(LEASE_NANOS / 4);
+        long position = script.commitWrite(A);
+
+        assertThat(watch.awaitResponse().getChangesList())
+                .extracting(Change::getPosition)
+                .containsExactly(position);
+    }
+
     @Test
     void waitingWatchReportsThatItsNodeIsCutOff() {
         PendingResponse watch = startWatch(E);

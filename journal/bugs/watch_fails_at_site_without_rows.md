@@ -6,12 +6,10 @@
 
 **Cause.** `Router.routeWatch` asked only whether the placement names the site, and never chose a demoted one.
 
-**Fix.** A site without rows passes a watch on. While the full sites change, it chooses as a snapshot read does, which falls back on the demoted sites. A demoted site serves it if a full site has passed it on and it may have the only rows,
+**Fix.** A site without rows passes a watch on. While the full sites change, it chooses as a snapshot read does, which falls back on the demoted sites. A demoted site serves it if it may have the only rows, and either leads the group or has the watch from a full site,
 and ends it with `UNAVAILABLE` once the change is complete.
 
 **Failed attempt.** Serving at every demoted site that still has rows. Each such watch then ended with an error, where it had been passed to a full site.
-
-**Not covered.** A watch that is sent directly to the only site with rows, a demoted one, still gets `UNAVAILABLE`. The Java client then succeeds at the next site.
 
 **Cost.** One forward.
 

@@ -126,11 +126,10 @@ public final class Router {
         int caughtUpSites = Placements.getRowSites(placement) & voters.getLiveSites() & ~standbySites;
         boolean prefersOtherSite = SiteSets.contains(standbySites, topology.getSite())
                 && (caughtUpSites & ~call.getOrigin().declinedSites()) != 0;
-        // A demoted site ends its watches with an error later, so it serves only those that a full site has passed on.
+        // A demoted site ends its watches with an error later, so it is the last choice.
         boolean shouldServe = Placements.isRowSite(placement, topology.getSite())
                 ? !prefersOtherSite
-                : leaderChoice.mayHaveOnlyRows(replica, voters)
-                        && (Placements.getRowSites(placement) & call.getOrigin().declinedSites()) != 0;
+                : leaderChoice.mayHaveOnlyRows(replica, voters) && !watches.prefersRowSite(replica, call);
         if (!Placements.isAssigned(placement) || (shouldServe && replica.hasRows())) {
             watches.serveWatch(replica, voters, call);
             return;

@@ -12,6 +12,7 @@ import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.Placements;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Placement;
@@ -155,11 +156,7 @@ public final class WatchService {
             call.sendError(ErrorCode.POSITION_TOO_OLD, "The group was deleted at position " + deletionPosition);
             return;
         }
-        Placement placement = replica.getPlacement();
-        boolean canGoToRowSite = Placements.isAssigned(placement)
-                && !Placements.isRowSite(placement, topology.getSite())
-                && (Placements.getRowSites(placement) & call.getOrigin().declinedSites()) == 0;
-        if (afterPosition == position && (canGoToRowSite || mayMissEntries(replica))) {
+        if (afterPosition == position && (prefersRowSite(replica, call) || mayMissEntries(replica))) {
             // The replica has committed this site's demotion since the call was routed, so it may get no further entry.
             call.routeAgain();
             return;
@@ -228,6 +225,15 @@ public final class WatchService {
         }
         // Responding before the deadline lets the caller tell an idle group from a dead node.
         registry.sendResponses(runtime.getNowNanos() + runtime.intervals().getTickNanos());
+    }
+
+    /** Returns whether this site is no row site, does not lead the group, and has not got {@code call} from a row site. */
+    public boolean prefersRowSite(Replica replica, PendingCall call) {
+        int rowSites = Placements.getRowSites(replica.getPlacement());
+        return Placements.isAssigned(replica.getPlacement())
+                && !SiteSets.contains(rowSites, topology.getSite())
+                && !localVoter.isLeading(replica)
+                && (rowSites & call.getOrigin().declinedSites()) == 0;
     }
 
     /** Only a site with rows gets every entry. A demoted one does until the new full sites have the rows. */

@@ -40,8 +40,8 @@ class WatchScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void watchAtAFullSiteThatStillCopiesItsRowsSeesTheChange(boolean hasOnlyDemotedSitesWithRows) {
+    @CsvSource({"false, 4", "true, 4", "true, 0"})
+    void watchAtAFullSiteThatStillCopiesItsRowsSeesTheChange(boolean hasOnlyDemotedSitesWithRows, int watchSite) {
         script.commitWrite(A);
         script.runFor(LEASE_NANOS);
         script.dropCopyMessages(sent -> sent.isRowChunk());
@@ -64,7 +64,7 @@ class WatchScenarioTest {
         assertThat(script.describeReplica(GROUP_ID, E).getHasRows()).isFalse();
 
         PendingResponse watch = script.submit(
-                E,
+                watchSite,
                 script.createRequest(GROUP_ID)
                         .setWatch(script.createWatchAfter(GROUP_ID, placementPosition))
                         .build());

@@ -7,6 +7,7 @@ import io.kopra.api.Limits;
 import io.kopra.api.RowIterator;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.BackupState;
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Mutation;
@@ -15,6 +16,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.model.HiddenEntries;
+import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.GroupCut;
 import io.kopra.core.proto.GroupState;
@@ -53,6 +55,16 @@ public final class BackupCuts {
     /** Returns the state from which entries after {@code position} start, on a leader whose map has {@code backup}. */
     public static GroupState adoptBackupState(GroupState state, long position, BackupState backup) {
         return ClusterRestores.adoptGeneration(adoptCutEpoch(state, position, backup.getCutEpoch()), backup);
+    }
+
+    /** Returns whether {@code call} may store before-images, so that even its deletes take space and free none. */
+    public static boolean maySaveRows(Call call, BackupState backup) {
+        CommitRequest commit = call.getRequest().getCommit();
+        return backup.getCutEpoch() != 0
+                && (commit.hasDeleteGroup()
+                        || commit.hasConditionalWrite()
+                        || call.getEncodedWritesCount() > 0
+                        || commit.getWrites().getMutationsCount() > 0);
     }
 
     private static GroupState adoptCutEpoch(GroupState state, long position, long cutEpoch) {

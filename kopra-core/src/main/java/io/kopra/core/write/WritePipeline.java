@@ -372,6 +372,13 @@ public final class WritePipeline {
                 proposePlacement(replica, voters, queue, call);
             } else if (setsPlacement) {
                 return takePlacementInput(replica, voters, call, inputs);
+            } else if (!hasSpace
+                    && BackupCuts.maySaveRows(
+                            call.getCall(), topology.getShardMap().getBackup())) {
+                call.sendError(
+                        ErrorCode.DISK_FULL,
+                        "Too few of the group's voters have free disk space, and even a delete would copy its rows for the running"
+                                + " backup. Wait until that ends, or run `kopra backup cancel`");
             } else if (hasSpace || Evaluator.isDeleteOnly(call.getCall())) {
                 addInput(inputs, call, handlerTimeouts.findRefusal(call.getCall()));
                 if (queue.turns != null && !commit.hasBasePosition()) {

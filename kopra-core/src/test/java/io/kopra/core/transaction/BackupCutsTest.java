@@ -31,6 +31,7 @@ import io.kopra.api.proto.Writes;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.EncodedQueueMessage;
+import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.proto.OutboxCleanup;
 import io.kopra.core.proto.StoredDeadLetter;
@@ -208,6 +209,21 @@ class BackupCutsTest {
         assertThat(GroupExport.checkCutEpoch(createRead(5), shardMap).getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
         assertThat(GroupExport.checkCutEpoch(createRead(10), shardMap).getCode())
                 .isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void fullDiskMissesADeleteWithLargeBeforeImages() {
+        group.submitCall(createCall(createPut("small", "v")));
+        group.submitCall(createCall(createPut("large", LARGE_VALUE)));
+        setCutEpoch(1);
+
+        group.submitCall(createWrite(Mutations.createDelete(encodeText("small"))));
+        group.submitCall(createWrite(Mutations.createDelete(encodeText("large"))));
+
+        assertThat(group.log.subList(2, 4))
+                .map(effects -> DeleteOnlyEntries.isDeleteOnly(
+                        Entry.newBuilder().setEffects(effects.toByteString()).build()))
+                .containsExactly(true, false);
     }
 
     private static ReadRequest createRead(long cutEpoch) {

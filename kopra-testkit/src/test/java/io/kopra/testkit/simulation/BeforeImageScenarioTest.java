@@ -8,9 +8,13 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.BackupChange;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.DeleteGroup;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ListGroupsResponse;
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.Response;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +35,30 @@ class BeforeImageScenarioTest {
 
         assertThat(List.of(A, B, C))
                 .allMatch(site -> listGroupsWithBeforeImages(site).isEmpty());
+    }
+
+    @Test
+    void deleteOnFullDisksWaitsForTheEndOfTheBackup() {
+        script.commitWrite(A);
+        submitChange(BackupChange.Kind.START_CUT);
+        script.cluster.getMachines().forEach(machine -> {
+            var _ = machine.getHardware().fullDisk.addHold();
+        });
+        script.runFor(LEASE_NANOS);
+
+        assertThat(deleteGroup().getError().getCode()).isEqualTo(ErrorCode.DISK_FULL);
+        submitChange(BackupChange.Kind.END_CUT);
+        assertThat(deleteGroup().hasError()).isFalse();
+    }
+
+    private Response deleteGroup() {
+        CommitRequest.Builder commit = script.testbed
+                .client()
+                .createCommit(script.testbed.registry().allocateId())
+                .setDeleteGroup(DeleteGroup.getDefaultInstance());
+        return script.execute(
+                        A, script.createRequest(GROUP_ID).setCommit(commit).build())
+                .awaitResponse();
     }
 
     private void submitChange(BackupChange.Kind kind) {

@@ -30,7 +30,7 @@ final class KnownBugInterceptor implements InvocationInterceptor {
             }
             throw new TestAbortedException("Known bug " + bugName, failure);
         }
-        throw new AssertionError("The test of known bug %s passed; remove @KnownBug and its line in README.md"
-                .formatted(bugName));
+        throw new AssertionError(
+                "The test of known bug %s passed; remove @KnownBug and its line in README.md".formatted(bugName));
     }
 }

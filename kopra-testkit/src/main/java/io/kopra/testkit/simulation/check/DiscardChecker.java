@@ -31,9 +31,24 @@ final class DiscardChecker {
         destroyedNodes.addAll(Sets.difference(collectHeldNodes(replicasBefore), collectHeldNodes(replicasAfter)));
     }
 
-    /** A fault has put an earlier disk back, so the entries that {@code replicas} can rebuild are no longer excused. */
-    void recordReturnedDisk(Collection<VoterImage> replicas) {
-        destroyedNodes.removeAll(collectHeldNodes(replicas));
+    /**
+     * Returns what the product keeps or saves of {@code replicas} after a loss: no uncommitted entries, which any higher ballot
+     * overwrites, and only rows if none of those reach {@code stablePosition}.
+     */
+    static List<VoterImage> removeExemptEntries(Collection<VoterImage> replicas, long stablePosition) {
+        boolean hasStableRows = stablePosition == 0
+                || replicas.stream().anyMatch(replica -> replica.hasRows && replica.commitPosition >= stablePosition);
+        List<VoterImage> images = replicas.stream()
+                .filter(replica -> hasStableRows || replica.hasRows)
+                .map(VoterImage::copyImage)
+                .toList();
+        images.forEach(image -> image.tail.clear());
+        return images;
+    }
+
+    /** A fault has put an earlier disk back, so the entries that only {@code replicasAfter} can rebuild are no longer excused. */
+    void recordReturnedDisk(Collection<VoterImage> replicasBefore, Collection<VoterImage> replicasAfter) {
+        destroyedNodes.removeAll(Sets.difference(collectHeldNodes(replicasAfter), collectHeldNodes(replicasBefore)));
     }
 
     /** Checks that a removed member, whose deletion leaves {@code replicasAfter}, has the last copy of no entry. */

@@ -269,15 +269,22 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     /** Called after a fault or a command has changed the member's disk, which had its part of {@code replicasBefore}. */
     private void recordDestruction(int memberId, Map<String, Map<Integer, VoterImage>> replicasBefore) {
         replicasBefore.forEach((groupId, replicas) -> {
-            Shard record = getEpochs(groupId).getAdoptedRecord(memberId);
-            Predicate<Integer> isCounted = id -> countsAllDisks.getAsBoolean()
-                    || id == memberId
-                    || ShardRecords.streamCopySourceIds(record).anyMatch(sourceId -> sourceId == id);
             GroupChecks checks = getChecks(groupId);
+            Map<Integer, VoterImage> replicasAfter = checks.consensus.collectReplicas();
+            if (countsAllDisks.getAsBoolean()) {
+                checks.discards.recordDestruction(replicas.values(), replicasAfter.values());
+                return;
+            }
+            Shard record = getEpochs(groupId).getAdoptedRecord(memberId);
+            Predicate<Integer> isCounted = id ->
+                    id == memberId || ShardRecords.streamCopySourceIds(record).anyMatch(id::equals);
+            long stablePosition = replicasAfter.values().stream()
+                    .mapToLong(replica -> replica.stablePosition)
+                    .reduce(0, Math::max);
             checks.discards.recordDestruction(
                     Maps.filterKeys(replicas, isCounted::test).values(),
-                    Maps.filterKeys(checks.consensus.collectReplicas(), isCounted::test)
-                            .values());
+                    DiscardChecker.removeExemptEntries(
+                            Maps.filterKeys(replicasAfter, isCounted::test).values(), stablePosition));
         });
     }
 
@@ -315,12 +322,15 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         Runnable restoreTerms = termChecker.captureTerms(machine.getName());
         NavigableMap<Long, ShardMap> maps = new TreeMap<>(Objects.requireNonNull(durableMaps.get(memberId)));
         return () -> {
+            Map<String, Map<Integer, VoterImage>> replicasBefore = collectReplicasByGroupId();
             restoreImages.forEach(Runnable::run);
+            recordDestruction(memberId, replicasBefore);
             restoreTerms.run();
             durableMaps.put(memberId, new TreeMap<>(maps));
-            checksByGroupId
-                    .values()
-                    .forEach(checks -> checks.discards.recordReturnedDisk(checks.consensus.listReplicas()));
+            replicasBefore.forEach((groupId, replicas) -> getChecks(groupId)
+                    .discards
+                    .recordReturnedDisk(
+                            replicas.values(), getChecks(groupId).consensus.listReplicas()));
         };
     }
 

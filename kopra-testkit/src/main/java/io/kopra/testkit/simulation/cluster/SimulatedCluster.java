@@ -116,8 +116,8 @@ public final class SimulatedCluster {
     }
 
     /**
-     * Sets whether two kinds of disks count as holders of commits, which known issues lose: a {@link
-     * WipeCause#EXCUSED_SET_ASIDE}, and the disk of a member that is no source of the shard, such as a learner.
+     * Sets whether the checks also require what known issues lose: the data of a {@link WipeCause#EXCUSED_SET_ASIDE}, the
+     * copy of a member that is no source of the shard, and entries that only a tail holds, or only a log whose stable rows are lost.
      */
     public void setCountsAllDisks(boolean countsAllDisks) {
         this.countsAllDisks = countsAllDisks;

@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.model.MapTransitions;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.MembershipChange;
@@ -182,7 +183,9 @@ final class Controller {
                     "Nodes have restarted with no sync watermark, so a node that is down may have a later shard map."
                             + " Start a majority of each shard's voters, or run `kopra node recover`");
         }
-        return raiseVersionIfForced(shardMap, ProvisionalMaps.markConfirmed(changed));
+        ShardMap successor = raiseVersionIfForced(shardMap, ProvisionalMaps.markConfirmed(changed));
+MapTransitions.checkOperatorChange(shardMap, successor);
+return successor;
     }
 
     /** A forced map must also outrank a lost one whose version is a time. */

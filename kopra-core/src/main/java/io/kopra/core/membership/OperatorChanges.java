@@ -154,7 +154,7 @@ final class OperatorChanges {
         requireMajorityWithout(member);
         editor.addMember(TargetShards.setShards(createInvitation(node), TargetShards.getShards(member)));
         editor.setLifecycle(
-                TargetShards.setShards(member.toBuilder(), new BitSet()), new MemberLifecycle.Leaving(false));
+                TargetShards.setShards(member.toBuilder(), new BitSet()), new MemberLifecycle.Leaving(member.getKeepsRecoveredData()));
     }
 
     private void setAddress(Member node) {

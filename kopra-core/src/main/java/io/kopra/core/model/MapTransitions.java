@@ -1,5 +1,8 @@
 package io.kopra.core.model;
 
+import io.kopra.api.proto.MemberState;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.KopraException;
 import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
@@ -13,13 +16,15 @@ public final class MapTransitions {
     private final ShardMap previous;
     private final ShardMap next;
     private final Map<Integer, Member> nextMembers;
+    private final boolean isOperatorInput;
 
     /** The member or shard that is being checked, for the error message. */
     private String subjectKind = "version";
 
     private long subjectId;
 
-    private MapTransitions(ShardMap previous, ShardMap next) {
+    private MapTransitions(ShardMap previous, ShardMap next, boolean isOperatorInput) {
+ this.isOperatorInput = isOperatorInput;
         this.previous = previous;
         this.next = next;
         nextMembers = indexMembers(next);
@@ -28,26 +33,59 @@ public final class MapTransitions {
 
     /** Throws {@link InvariantViolationError} unless {@code next} may follow {@code previous}. Precedes its proposal. */
     public static void checkTransition(ShardMap previous, ShardMap next) {
-        MapTransitions transition = new MapTransitions(previous, next);
-        transition.checkMap();
-        transition.checkMembers();
-        transition.subjectKind = "shard";
+        new MapTransitions(previous, next, false).checkSuccessor();
+    }
+
+    /** Like {@link #checkTransition} for the result of an operator's change, but throws {@link KopraException}. */
+    public static void checkOperatorChange(ShardMap previous, ShardMap next) {
+        new MapTransitions(previous, next, true).checkSuccessor();
+    }
+
+    /** Throws {@link KopraException} unless {@code selected} is a well-formed map of the cluster that {@code own} describes. */
+    public static void checkSelectedMap(ShardMap own, ShardMap selected) {
+        MapTransitions transition = new MapTransitions(own, selected, true);
+        transition.checkConstants();
+        transition.requireRule(transition.nextMembers.size() == selected.getMembersCount(), "member ids are distinct");
+        for (Member member : selected.getMembersList()) {
+            transition.requireRule(
+                    member.getState() != MemberState.UNRECOGNIZED
+                            && Integer.compareUnsigned(member.getSite(), selected.getSitesCount()) < 0,
+                    "a member has a known state and site");
+        }
+        transition.checkShards();
+    }
+
+    private void checkSuccessor() {
+        checkConstants();
+        checkMap();
+        checkMembers();
+        checkShards();
         for (int index = 0; index < next.getShardsCount(); index++) {
-            transition.subjectId = index;
-            transition.checkRecord(next.getShards(index));
-            transition.checkCopies(next.getShards(index));
+            subjectId = index;
             if (!previous.getShards(index).equals(next.getShards(index))) {
-                transition.checkChange(previous.getShards(index), next.getShards(index));
+                checkChange(previous.getShards(index), next.getShards(index));
             }
         }
     }
 
-    private void checkMap() {
+    private void checkShards() {
+        subjectKind = "shard";
+        for (int index = 0; index < next.getShardsCount(); index++) {
+            subjectId = index;
+            checkRecord(next.getShards(index));
+            checkCopies(next.getShards(index));
+        }
+    }
+
+    private void checkConstants() {
         requireRule(
                 next.getClusterId().equals(previous.getClusterId())
                         && next.getSitesList().equals(previous.getSitesList())
                         && next.getShardsCount() == previous.getShardsCount(),
                 "cluster_id, sites and the shard count are constant");
+}
+
+private void checkMap() {
         requireRule(
                 next.getVersion() > previous.getVersion() && MapBranches.descendsFrom(next, previous),
                 "a map descends from its predecessor, with a higher version");
@@ -169,12 +207,16 @@ public final class MapTransitions {
 
     private void requireRule(boolean isSatisfied, String rule) {
         if (!isSatisfied) {
-            throw new InvariantViolationError("Invalid shard map transition: previousVersion=%d, %s=%d, rule=\"%s\""
-                    .formatted(previous.getVersion(), subjectKind, subjectId, rule));
+            String message = "Invalid shard map transition: previousVersion=%d, %s=%d, rule=\"%s\""
+                    .formatted(previous.getVersion(), subjectKind, subjectId, rule);
+            if (isOperatorInput) {
+                throw new KopraException(ErrorCode.INVALID_REQUEST, message + ". Nothing was changed");
+            }
+            throw new InvariantViolationError(message);
         }
     }
 
     private static Map<Integer, Member> indexMembers(ShardMap shardMap) {
-        return shardMap.getMembersList().stream().collect(Collectors.toMap(Member::getMemberId, member -> member));
+        return shardMap.getMembersList().stream().collect(Collectors.toMap(Member::getMemberId, member -> member, (first, _) -> first));
     }
 }

@@ -1,5 +1,6 @@
 package io.kopra.core.node;
 
+import io.kopra.core.model.MapTransitions;
 import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
 import io.kopra.api.RequestValidator;
@@ -478,11 +479,8 @@ public final class Node implements CallHandler {
         if (own == null) {
             return;
         }
-        if (!selected.getClusterId().equals(own.getClusterId()) || selected.getShardsCount() != own.getShardsCount()) {
-            throw new KopraException(
-                    ErrorCode.INVALID_REQUEST, "select_map is no shard map of cluster " + own.getClusterId());
-        }
-        // Clients may have read commits of the discarded branch, in any shard.
+        MapTransitions.checkSelectedMap(own, selected);
+// Clients may have read commits of the discarded branch, in any shard.
         if (running != null) {
             running.requireResetTokens();
         } else if (!Objects.requireNonNull(startupCheck).tryRequireResetTokens()) {

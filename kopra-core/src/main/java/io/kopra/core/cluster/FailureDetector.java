@@ -196,7 +196,8 @@ public final class FailureDetector {
     }
 
     /** Called before the messages of each frame are handled, so that their replies are sent. */
-    public void recordFrame(Peer peer) {
+    public void recordFrame(Peer peer, Frame frame) {
+peer.hasSkippedPeers = frame.getHasSenderSkippedPeers();
         peer.hasSentFrame = true;
         peer.isDisconnected = false;
     }

@@ -20,7 +20,10 @@ public final class Peer {
     boolean isResponsive = true;
     boolean isDisconnected;
 
-    boolean hasSentFrame;
+    /** From the last frame. */
+boolean hasSkippedPeers;
+
+boolean hasSentFrame;
     boolean hasSentHeartbeat;
     int standbyShardCount;
     long lastFrameNanos;

@@ -32,6 +32,7 @@ public final class Topology {
     private ShardMap shardMap;
     private final RecentMaps recentMaps;
     private boolean isDiskVerified = true;
+private boolean hasSkippedPeers;
     private long mapActiveUntilNanos = Long.MIN_VALUE;
 
     /** The shard in whose current epoch this node has promised to cast no more votes, or -1. */
@@ -160,6 +161,22 @@ public final class Topology {
 
     public void setDiskVerified(boolean isDiskVerified) {
         this.isDiskVerified = isDiskVerified;
+    }
+
+    public void setHasSkippedPeers(boolean hasSkippedPeers) {
+        this.hasSkippedPeers = hasSkippedPeers;
+    }
+
+    /**
+     * Returns whether a voter of the system shard was forced to start without some peers, and has yet to repeat its resync. Its
+     * vote can then commit a map with the version of one that those peers hold. False unless this node votes in that shard.
+     */
+    public boolean hasForcedSystemVoter() {
+        VoterSet voters = findVotersIfVoting(ShardRecords.computeSystemShard(shardMap));
+        return voters != null
+                && (hasSkippedPeers
+                        || voters.selectMemberSites(peer -> peer.hasSkippedPeers && !peer.isDisconnected)
+                                != SiteSets.of(site));
     }
 
     public GenerationGate getGenerationGate() {

@@ -34,6 +34,11 @@ public final class PeerRecords {
         return getBuilder(memberId).build();
     }
 
+    /** Returns the progress that the disk of the member in {@code record} must hold. */
+    public static PeerRecord getRequiredProgress(PeerRecord record) {
+        return record.hasPreResyncRecord() ? record.getPreResyncRecord() : record;
+    }
+
     /** Like {@link #getRecord}, with no copy. */
     public PeerRecordOrBuilder getRecordView(int memberId) {
         return getBuilder(memberId);
@@ -88,6 +93,8 @@ public final class PeerRecords {
             startRecord(record, frame);
         } else if (record.getRunId() != frame.getSenderRunId()) {
             return false;
+        } else if (record.hasPreResyncRecord() && !frame.getIsSenderResyncing()) {
+            startRecord(record, frame);
         } else if (frame.getSyncedSequence() > record.getSyncedSequence()
                 || frame.getPacedSequence() > record.getPacedSequence()) {
             record.setSyncedSequence(Math.max(record.getSyncedSequence(), frame.getSyncedSequence()))
@@ -100,19 +107,29 @@ public final class PeerRecords {
     /** Moves on to the sender's incarnation, if its disk holds all the progress on record. */
     public void recordConfirmedRestart(Frame frame, PeerRecord confirmed) {
         PeerRecord.Builder record = getBuilder(frame.getSenderMemberId());
-        if (record.getRunId() == confirmed.getRunId()
-                && record.getSyncedSequence() <= confirmed.getSyncedSequence()
-                && record.getIncarnation() < frame.getSenderIncarnation()) {
+        PeerRecord required = getRequiredProgress(record.build());
+        if (record.getRunId() != frame.getSenderRunId()
+                && required.getRunId() == confirmed.getRunId()
+                && required.getSyncedSequence() <= confirmed.getSyncedSequence()
+                && required.getIncarnation() < frame.getSenderIncarnation()) {
             startRecord(record, frame);
         }
     }
 
     /** The record is saved at once, so that no vote for a ballot of the incarnation is durable without it. */
     private void startRecord(PeerRecord.Builder record, Frame frame) {
+        if (frame.getIsSenderResyncing()) {
+            record.setPreResyncRecord(getRequiredProgress(record.build()));
+        } else {
+            record.clearPreResyncRecord();
+        }
+        if (record.getRunId() != frame.getSenderRunId()) {
+            record.clearSyncedSequence().clearPacedSequence();
+        }
         record.setIncarnation(frame.getSenderIncarnation())
                 .setRunId(frame.getSenderRunId())
-                .setSyncedSequence(frame.getSyncedSequence())
-                .setPacedSequence(frame.getPacedSequence());
+                .setSyncedSequence(Math.max(record.getSyncedSequence(), frame.getSyncedSequence()))
+                .setPacedSequence(Math.max(record.getPacedSequence(), frame.getPacedSequence()));
         isChanged = true;
         saveChanges();
     }
@@ -139,6 +156,10 @@ public final class PeerRecords {
                 .build();
         isChanged = true;
         saveChanges();
+    }
+
+    public boolean acceptsLostRows() {
+        return identity.getResyncBaseline().getAcceptsLostRows();
     }
 
     /** See {@link NodeRecord#getNeedsResetToken}. */

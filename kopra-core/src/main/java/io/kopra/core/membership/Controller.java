@@ -88,7 +88,10 @@ final class Controller {
         if (needsRead || (needsPlan && !planMap(shardMap).equals(shardMap))) {
             needsRead = false;
             nextUpdateNanos = runtime.getNowNanos() + runtime.intervals().getAcceptTimeoutNanos();
-            updateMap(this::planMap, false, _ -> {});
+            updateMap(
+                    current -> topology.hasForcedSystemVoter() ? requireBranch(current, planMap(current)) : planMap(current),
+                    false,
+                    _ -> {});
         }
         needsPlan = false;
     }
@@ -184,8 +187,22 @@ final class Controller {
                             + " Start a majority of each shard's voters, or run `kopra node recover`");
         }
         ShardMap successor = raiseVersionIfForced(shardMap, ProvisionalMaps.markConfirmed(changed));
-MapTransitions.checkOperatorChange(shardMap, successor);
+if (change.hasDeclareLost() && shardMap.getRecoveryMemberId() == ShardRecords.NO_MEMBER) {
+            // It may resolve a forced start, of which only the voters of the system shard know.
+            successor = requireBranch(shardMap, successor);
+        }
+        MapTransitions.checkOperatorChange(shardMap, successor);
 return successor;
+    }
+
+    /** Returns {@code successor} as the first map of a branch, unless it is that already, or is {@code previous}. */
+    private ShardMap requireBranch(ShardMap previous, ShardMap successor) {
+        if (successor.getVersion() == previous.getVersion() || successor.getBranchId() != previous.getBranchId()) {
+            return successor;
+        }
+        long version =
+                Math.max(successor.getVersion(), ProvisionalMaps.computeUnusedVersion(previous, getWallMillis()));
+        return MapBranches.startBranch(previous, ProvisionalMaps.assignVersion(successor, version));
     }
 
     /** A forced map must also outrank a lost one whose version is a time. */

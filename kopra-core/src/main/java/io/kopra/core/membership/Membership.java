@@ -1,5 +1,7 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.membership.copy.LostRowsPolicy;
+import java.util.function.Supplier;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
@@ -145,9 +147,9 @@ public final class Membership {
             NodeRecord nodeRecord,
             Collection<ProgressReport> reports,
             IntPredicate isExempt,
-            BooleanSupplier isForced) {
+            Supplier<LostRowsPolicy> lostRowsPolicy) {
         reports.forEach(report -> reconfigurationAcceptor.mergeState(report.getFallbackState()));
-        Resync started = new Resync(topology, terms, this::sendMessage, copier, nodeRecord, isExempt, isForced);
+        Resync started = new Resync(topology, terms, this::sendMessage, copier, nodeRecord, isExempt, lostRowsPolicy);
         resync = started;
         return started;
     }

@@ -1,5 +1,6 @@
 package io.kopra.core.node;
 
+import java.util.Set;
 import com.google.common.collect.Lists;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.PrepareErasureRequest;
@@ -71,6 +72,7 @@ final class RunningNode implements Membership.Host {
     private final HeaderCheckpoints listingCheckpoints;
     private final NodeRecord nodeRecord;
     private final long runId;
+private final Set<Integer> abandonedIds;
 
     /** Null once the disk is verified. Until then this node exchanges only handshakes, heartbeats and copies. */
     private @Nullable Resync resync;
@@ -88,6 +90,7 @@ final class RunningNode implements Membership.Host {
         this.runtime = runtime;
         this.batches = batches;
         this.nodeRecord = nodeRecord;
+abandonedIds = check.getAbandonedIds();
         topology = new Topology(
                 check.getShardMap(),
                 nodeRecord.getMemberId(),
@@ -152,8 +155,7 @@ final class RunningNode implements Membership.Host {
                 messenger,
                 batches,
                 nodeRecord,
-                peerRecords,
-                check.getAbandonedIds(),
+                peerRecords, abandonedIds,
                 membership::handleRestart,
                 membership::getFallbackState);
         generationRequester = new GenerationRequester(
@@ -163,18 +165,19 @@ final class RunningNode implements Membership.Host {
                         || nodeRecord.getNeedsGeneration()
                         || nodeRecord.getNeedsResetToken());
 
-        check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
+        topology.setDiskVerified(!nodeRecord.hasResyncBaseline());
+check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::runTick);
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::updateProcedures);
         if (nodeRecord.hasResyncBaseline()) {
             // This node votes before it has a new watermark. The disk that the old one attests lacks those votes.
             runtime.environment().syncWatermark().eraseWatermark();
-            topology.setDiskVerified(false);
+            
             resync = membership.startResync(
                     nodeRecord,
                     check.getConfirmedReports().values(),
                     check::isExempt,
-                    () -> check.isForced() || nodeRecord.getResyncBaseline().getAcceptsLostRows());
+                    generationRequester::getLostRowsPolicy);
             runtime.timers().scheduleAfter(0, this::runTick);
         } else if (check.requiresGeneration()) {
             runtime.environment().syncWatermark().eraseWatermark();
@@ -256,8 +259,13 @@ final class RunningNode implements Membership.Host {
         if (resync == null || !resync.isFinished()) {
             return;
         }
-        resync = null;
-        batches.runAfterSync(() -> runtime.timers().scheduleAfter(0, () -> {
+        if (resync.needsRepeat()) {
+generationRequester.requireRepeatedResync();
+}
+resync = null;
+batches.runAfterSync(() -> runtime.timers().scheduleAfter(0, () -> {
+// An open frame has `is_sender_resyncing`, so it must get no vote.
+messenger.flushFrames(Long.MAX_VALUE);
             topology.setDiskVerified(true);
             membership.startVoting();
             startWatermarkOnceListed(batches.getSyncedSequence());
@@ -318,7 +326,10 @@ final class RunningNode implements Membership.Host {
     }
 
     private Frame.Builder createFrame() {
-        return Frame.newBuilder()
+boolean hasStartFields = runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7);
+return Frame.newBuilder()
+.setIsSenderResyncing(hasStartFields && !topology.isDiskVerified())
+.setHasSenderSkippedPeers(hasStartFields && !abandonedIds.isEmpty())
                 .setFormatVersion(Network.PROTOCOL_VERSION)
                 .setClusterVersion(runtime.clusterVersion().getVersion())
                 .setClusterId(getShardMap().getClusterId())
@@ -374,7 +385,7 @@ final class RunningNode implements Membership.Host {
             return;
         }
         if (peer != null) {
-            detector.recordFrame(peer);
+            detector.recordFrame(peer, frame);
             roles.loadMonitor.recordFrame(peer, frame);
         }
         clocks.recordFrame(frame);

@@ -137,9 +137,22 @@ public final class CallTable {
 
     /** Only its replica shows whether a read of a minimum position must wait for a new shard generation. */
     void routeCall(PendingCall call) {
-        if (call.getRequest().getRead().getConsistency() == Consistency.AT_LEAST || !tryAwaitGeneration(call)) {
+        if (mayForkShardMap(call)) {
+            call.sendError(
+                    ErrorCode.UNAVAILABLE,
+                    "A forced start is unfinished, so a skipped node may have a later shard map. Start that node, or wait until the forced one serves");
+        } else if (call.getRequest().getRead().getConsistency() == Consistency.AT_LEAST || !tryAwaitGeneration(call)) {
             router.accept(call);
         }
+    }
+
+    /** A map that starts a branch shares its version with no other. */
+    private boolean mayForkShardMap(PendingCall call) {
+        return call.isForSystemGroup()
+                && call.getRequest().hasCommit()
+                && !call.getCall().getStartsMapBranch()
+                && !call.isExecuting()
+                && topology.hasForcedSystemVoter();
     }
 
     boolean tryAwaitGeneration(PendingCall call) {

@@ -1,5 +1,8 @@
 package io.kopra.server.rpc;
 
+import io.kopra.client.config.Addresses;
+import io.kopra.api.proto.Member;
+import java.util.List;
 import com.google.common.base.Ascii;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -128,11 +131,31 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
                 }
             };
             try {
+                requireValidAddresses(change);
                 node.changeMembership(change, onFinished);
             } catch (KopraException e) {
                 onFinished.accept(e.getError());
             }
         });
+    }
+
+    /** Every node dials each address in the shard map, so a malformed one must not get there. */
+    static void requireValidAddresses(MembershipChange change) {
+        List<String> addresses =
+                switch (change.getKindCase()) {
+                    case ADD -> List.of(change.getAdd().getAddress());
+                    case REPLACE -> List.of(change.getReplace().getNewAddress());
+                    case SET_ADDRESS -> List.of(change.getSetAddress().getAddress());
+                    default ->
+                        change.getSelectMap().getMembersList().stream()
+                                .map(Member::getAddress)
+                                .toList();
+                };
+        try {
+            addresses.forEach(Addresses::parseAddress);
+        } catch (IllegalArgumentException e) {
+            throw new KopraException(ErrorCode.INVALID_REQUEST, "Invalid node address: " + e.getMessage());
+        }
     }
 
     @Override

@@ -74,7 +74,10 @@ final class CopyPage {
         /** No source has rows at a position that was already stable, so none ever will. */
         boolean isLost;
 
-        boolean isForked;
+        /** The replica keeps its rows and its log, because a repeated resync or a recovery decides on them. */
+boolean isPostponed;
+
+boolean isForked;
 
         /** The position of this node's rows before any pull, or 0. Pulled rows may be later than every listed header. */
         long loadedRowsPosition;
@@ -196,12 +199,14 @@ final class CopyPage {
     private ByteString nextKey;
 
     private boolean isReleased;
-    private boolean keepsLastRows;
+    private boolean isResync;
+private boolean hasAllSources;
+private boolean keepsLastRows;
     private boolean defersRows;
     /** Present in the pass of a learner. */
     private @Nullable ListingCursors passCursors;
 
-    private boolean acceptsLostRows = true;
+    private LostRowsPolicy lostRowsPolicy = LostRowsPolicy.WAIT;
 
     /**
      * @param listings preferred source first
@@ -255,20 +260,22 @@ final class CopyPage {
     }
 
     /**
-     * Lets a group finish without rows if no listing has them, and get them by an ordinary snapshot. Sources that resync at
-     * the same time make no progress, so a later listing would be no better.
+     * Makes this a page of a resync. A group finishes without rows if no listing has them, and gets them by an ordinary snapshot:
+     * sources that resync at the same time make no progress, so a later listing would be no better. That never applies to a
+     * replica that {@link #mayHaveLastRows}.
+     *
+     * @param hasAllSources every source that the resync waits for has listed the page
      */
-    void allowMissingRows() {
+    void startResync(LostRowsPolicy policy, boolean hasAllSources) {
+        isResync = true;
+        lostRowsPolicy = policy;
+        this.hasAllSources = hasAllSources;
         groups.values().forEach(group -> group.isFallback = true);
     }
 
-    /**
-     * Makes an exception from {@link #allowMissingRows} for a group of which no replica has stable rows, since a skip would
-     * discard the last ones. The page then does not finish, unless {@code acceptsLostRows} lets it go on from those.
-     */
-    void keepLastRows(boolean acceptsLostRows) {
+    /** Lets this resync apply its {@link LostRowsPolicy} to a group of which no replica has stable rows. */
+    void keepLastRows() {
         keepsLastRows = true;
-        this.acceptsLostRows = acceptsLostRows;
     }
 
     /** Copies only the logs, and leaves the rows to a backfill. */
@@ -283,7 +290,14 @@ final class CopyPage {
     }
 
     boolean awaitsLostRows() {
-        return !acceptsLostRows && groups.values().stream().anyMatch(group -> group.isLost && lacksRows(group));
+        return isResync
+                && lostRowsPolicy == LostRowsPolicy.WAIT
+                && groups.values().stream().anyMatch(group -> group.isLost && lacksRows(group));
+    }
+
+    /** Returns whether the node must repeat its resync before it serves a group of this page. */
+    boolean needsRepeatedResync() {
+        return keepsLastRows && groups.values().stream().anyMatch(group -> group.isPostponed);
     }
 
     /** Returns the first key after this page, or an empty key if it is the shard's last. */
@@ -409,14 +423,22 @@ final class CopyPage {
         int chosenIndex = NO_SOURCE;
         List<PulledGroup> pulled = new ArrayList<>();
         for (Group group : groups.values()) {
-            if (mayBackfillFromFormerVoter(group)) {
+            if (group.isPostponed) {
+                continue;
+            } else if (isLeftToBackfill(group)) {
                 group.isLost = false;
             } else if (keepsLastRows && lacksRows(group) && group.findRows(group.getStablePosition()) == NO_SOURCE) {
-                group.isFallback = group.isLost && acceptsLostRows;
+                group.isPostponed = group.isLost && getPolicy(group) == LostRowsPolicy.POSTPONE;
+                group.isFallback = group.isLost && getPolicy(group) == LostRowsPolicy.GIVE_UP;
                 if (!group.isFallback) {
                     continue;
                 }
                 installOwnRowsIfLatest(group);
+            } else if (isResync && mayHaveLastRows(group)) {
+                // A silent source may have later rows. If none is silent, the shard needs a recovery, or is in one.
+                group.isPostponed = hasAllSources;
+                group.isFallback = false;
+                continue;
             } else if (group.isLost
                     && lacksRows(group)
                     && group.findRows(group.getReplica().getCommitPosition()) == NO_SOURCE) {
@@ -455,17 +477,31 @@ final class CopyPage {
         return pulled.isEmpty() ? null : new Pull(listings.get(chosenIndex).source(), pulled);
     }
 
+    /** The map that commits a forced start needs the system group, whose row only repeats what the members have saved. */
+    private LostRowsPolicy getPolicy(Group group) {
+        return lostRowsPolicy == LostRowsPolicy.POSTPONE
+                        && ShardRecords.isSystemGroup(group.getReplica().getGroupId())
+                ? LostRowsPolicy.GIVE_UP
+                : lostRowsPolicy;
+    }
+
     /**
-     * Returns whether a resync leaves the group's rows to its unfinished backfill, because a retained former voter that is not
-     * listed may have the last copy. This replica has no rows that a skip could discard. A forced node asks that member first,
-     * since a map gives up the peers that it has skipped only after its backfill.
+     * Returns whether a resync leaves the group's rows to its unfinished backfill, because a skipped peer or a retained former voter
+     * may have the last copy. This replica has no rows that a skip could discard. A forced node first takes what a full listing
+     * shows, since a map gives up the peers that it has skipped only after its backfill.
      */
-    private boolean mayBackfillFromFormerVoter(Group group) {
-        return keepsLastRows
-                && (!acceptsLostRows || !earlierStablePositions.isEmpty())
-                && group.getReplica().isBackfilling()
-                && topology.getShardMap().getShards(shard).getRetainedMemberIdsList().stream()
-                        .anyMatch(memberId -> !acceptsLostRows || !isListed(memberId));
+    private boolean isLeftToBackfill(Group group) {
+        if (!keepsLastRows || !group.getReplica().isBackfilling()) {
+            return false;
+        }
+        return switch (getPolicy(group)) {
+            case WAIT -> true;
+            case POSTPONE -> !earlierStablePositions.isEmpty();
+            case GIVE_UP ->
+                !earlierStablePositions.isEmpty()
+                        && !topology.getShardMap().getShards(shard).getRetainedMemberIdsList().stream()
+                                .allMatch(this::isListed);
+        };
     }
 
     private boolean isListed(int memberId) {
@@ -507,9 +543,14 @@ final class CopyPage {
                 + Arrays.stream(group.headers)
                         .mapToLong(GroupHeader::getLastPosition)
                         .reduce(replica.getLastPosition(), Math::max);
-        GroupState state =
-                HistoryPoints.createRecoveredState(rowsPosition, replica.getState(), position, group.findLatestState());
-        if (isRecovering(replica) && !Placements.isRowSite(state.getPlacement(), topology.getSite())) {
+        GroupState lostState = group.findLatestState();
+        boolean isDemoted = !Placements.isRowSite(lostState.getPlacement(), topology.getSite());
+        if (isDemoted && isResync) {
+            // Forced nodes decide independently, and states with different placements must not share a position.
+            position += 1 + topology.getSite();
+        }
+        GroupState state = HistoryPoints.createRecoveredState(rowsPosition, replica.getState(), position, lostState);
+        if (isDemoted) {
             // A leader demotes this site again once the full sites have the rows.
             GroupState.Builder promoted = state.toBuilder();
             promoted.getPlacementBuilder()
@@ -536,16 +577,21 @@ final class CopyPage {
     }
 
     /**
-     * Returns whether the group's rows are left to a backfill. The map's own rows must be here before any map can end the join. Rows
-     * that are behind are not dropped for a skip while no source has better ones, since a recovery may need them.
+     * Returns whether the group's rows are left to a backfill. The map's own rows must be here before any map can end the join. 
      */
     private boolean isDeferred(Group group) {
+        return defersRows
+                && !mayHaveLastRows(group)
+                && !ShardRecords.isSystemGroup(group.getReplica().getGroupId());
+    }
+
+    /** Returns whether the replica's rows are behind, and no listed source has current ones. A skip would then drop them for none. */
+    private boolean mayHaveLastRows(Group group) {
         Replica replica = group.getReplica();
-        boolean mayHaveLastRows = replica.hasRows()
+        return replica.hasRows()
                 && replica.getCommitPosition() > 0
                 && lacksRows(group)
                 && group.findRows(group.getStablePosition()) == NO_SOURCE;
-        return defersRows && !mayHaveLastRows && !ShardRecords.isSystemGroup(replica.getGroupId());
     }
 
     /** Copies the higher logs that have no entry to pull, and returns the source of the next other one, or {@link #NO_SOURCE}. */
@@ -637,13 +683,14 @@ final class CopyPage {
         return mayBeDemoted || Placements.isRowSite(placement, topology.getSite()) || holdsLastRows(group, placement);
     }
 
-    /** Returns whether this node joins in a recovery with rows that no source exceeds, and that no row site equals. */
+    /** Returns whether this node resyncs, or joins in a recovery, with rows that no source exceeds, and that no row site equals. */
     private boolean holdsLastRows(Group group, Placement placement) {
         Replica replica = group.getReplica();
         long rowsPosition = group.loadedRowsPosition;
-        return isRecovering(replica)
-                && topology.isDiskVerified()
-                && replica.hasRows()
+        boolean mayBeNeeded = isResync
+                ? rowsPosition < group.getStablePosition() || lostRowsPolicy != LostRowsPolicy.WAIT
+                : isRecovering(replica);
+        return mayBeNeeded && replica.hasRows()
                 && rowsPosition > 0
                 && IntStream.range(0, listings.size()).noneMatch(index -> {
                     GroupHeader header = group.headers[index];
@@ -655,7 +702,7 @@ final class CopyPage {
 
     /** Once nothing is left to pull: returns false if some group still lacks rows, which only a later listing can show. */
     boolean canFinish() {
-        return groups.values().stream().allMatch(group -> group.isFallback || !lacksRows(group) || isDeferred(group));
+        return groups.values().stream().allMatch(group -> group.isFallback || group.isPostponed || !lacksRows(group) || isDeferred(group));
     }
 
     Set<String> listForkedGroupIds() {
@@ -675,6 +722,10 @@ final class CopyPage {
         }
         for (Group group : groups.values()) {
             Replica replica = group.getReplica();
+            if (group.isPostponed) {
+                markReplica(group, replica);
+                continue;
+            }
             completeReplica(group, replica);
             int heldSites = SiteSets.of(topology.getSite());
             for (int index = 0; index < listings.size(); index++) {
@@ -705,6 +756,15 @@ final class CopyPage {
             }
         }
         runtime.events().countEvents(EventCounts.Event.COPIED_GROUPS, groups.size());
+    }
+
+    /** Records the promises and the logs that a postponed replica lacks, so that it serves no current read. */
+    private void markReplica(Group group, Replica replica) {
+        for (GroupHeader header : group.headers) {
+            replicaLog.logPromiseIfHigher(replica, ReplicaCodec.getPromisedBallot(header));
+            replicaLog.logMarkIfBehind(
+                    replica, Ballots.createMark(header.getAcceptedBallot(), header.getLastPosition()));
+        }
     }
 
     private void completeReplica(Group group, Replica replica) {

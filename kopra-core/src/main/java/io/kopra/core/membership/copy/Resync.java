@@ -1,5 +1,6 @@
 package io.kopra.core.membership.copy;
 
+import java.util.function.Supplier;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
@@ -36,13 +37,15 @@ public final class Resync {
     private final long runId;
     private final boolean isFirstRun;
     private final IntPredicate isExempt;
-    private final BooleanSupplier isForced;
+    private final Supplier<LostRowsPolicy> lostRowsPolicy;
     private final Map<Integer, Summary> summariesByMemberId = new HashMap<>();
     private final BitSet shards;
     private final BitSet unsummarizedShards;
     private final BitSet unfinishedShards;
     /** The unfinished shards that wait for a forced start, because no source has the rows of one of their groups. */
     private final BitSet lostRowsShards = new BitSet();
+
+private boolean needsRepeat;
 
     /** {@code isExempt} selects the members that are not waited for, because their data is gone. */
     public Resync(
@@ -52,13 +55,13 @@ public final class Resync {
             ShardCopier copier,
             NodeRecord nodeRecord,
             IntPredicate isExempt,
-            BooleanSupplier isForced) {
+            Supplier<LostRowsPolicy> lostRowsPolicy) {
         this.topology = topology;
         this.terms = terms;
         this.sender = sender;
         this.copier = copier;
         this.isExempt = isExempt;
-        this.isForced = isForced;
+        this.lostRowsPolicy = lostRowsPolicy;
         baseline = nodeRecord.getResyncBaseline();
         baselineShards = BitSet.valueOf(baseline.getVotingShards().toByteArray());
         runId = nodeRecord.getRunsList().getLast().getRunId();
@@ -154,9 +157,17 @@ public final class Resync {
                 .filter(memberId -> !isExempt.test(memberId) || !isSilent(memberId));
     }
 
-    /** Returns whether an operator has accepted that a group whose current rows are lost continues from older ones. */
-    boolean isForced() {
-        return isForced.getAsBoolean();
+    LostRowsPolicy getLostRowsPolicy() {
+        return lostRowsPolicy.get();
+    }
+
+    void requireRepeat() {
+        needsRepeat = true;
+    }
+
+    /** Returns whether {@link LostRowsPolicy#POSTPONE} has applied to a group, which the node then must not serve. */
+    public boolean needsRepeat() {
+        return needsRepeat;
     }
 
     void recordLostRows(int shard, boolean hasLostRows) {

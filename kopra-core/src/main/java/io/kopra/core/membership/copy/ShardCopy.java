@@ -63,7 +63,10 @@ final class ShardCopy {
     /** In a recovery or a resync, the stable positions in an earlier listing of this page that did not yield all rows. */
     private Map<String, Long> earlierStablePositions = Map.of();
 
-    private ByteString startKey;
+    /** An earlier listing of this page did not yield all rows. */
+private boolean isRelisting;
+
+private ByteString startKey;
     private long requestId;
     private long pageStartNanos;
     private long sentNanos;
@@ -248,9 +251,9 @@ final class ShardCopy {
         CopyPage listedPage =
                 new CopyPage(context, shard, listings, canDeclareRowsLost ? earlierStablePositions : Map.of());
         if (resync != null) {
-            listedPage.allowMissingRows();
+            listedPage.startResync(resync.getLostRowsPolicy(), unansweredIds.isEmpty());
             if (canDeclareRowsLost) {
-                listedPage.keepLastRows(resync.isForced());
+                listedPage.keepLastRows();
             }
         } else if (recoveryEpoch == 0) {
             listedPage.deferRows();
@@ -313,6 +316,7 @@ final class ShardCopy {
             stream = streams.openStream(
                     sourceId, createRequest(sourceId), next.groups(), new PullListener(current, next.groups()));
         } else if (next != null || !current.canFinish()) {
+isRelisting = true;
             earlierStablePositions =
                     canDeclareRowsLost(listUnansweredSources()) ? current.collectStablePositions() : Map.of();
             ShardLearner learner = copier.findLearner(shard);
@@ -322,6 +326,10 @@ final class ShardCopy {
             restartPage();
         } else {
             current.finishGroups(context.changeLog());
+isRelisting = false;
+if (resync != null && current.needsRepeatedResync()) {
+resync.requireRepeat();
+}
             if (joinEpoch != 0) {
                 copier.recordForks(current.listForkedGroupIds());
             }
@@ -438,7 +446,7 @@ final class ShardCopy {
         // A source whose replica is unchanged since the cursor omits it, so only a full listing shows that rows are
         // lost.
         ResyncScope.Builder scope = resync.createScope(shard, receiverId);
-        return request.setResyncScope(earlierStablePositions.isEmpty() ? scope : scope.clearCursor())
+        return request.setResyncScope(isRelisting ? scope.clearCursor() : scope)
                 .setMinEpoch(getRecord().getEpoch());
     }
 

@@ -1,5 +1,6 @@
 package io.kopra.core.membership.startup;
 
+import io.kopra.core.membership.copy.LostRowsPolicy;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
@@ -36,6 +37,7 @@ public final class GenerationRequester {
     private final BatchWriter batches;
     private final PeerRecords peerRecords;
     private final StartupCheck check;
+private final boolean acceptsLostRows;
     private final Set<Integer> givenUpIds = new HashSet<>();
     private final Set<Integer> emptyIds = new HashSet<>();
     private final Consumer<JumpRequest> ownController;
@@ -43,7 +45,8 @@ public final class GenerationRequester {
     /** Odd, and so never 0. */
     private long token;
 
-    private boolean isRestarting;
+    private boolean needsRepeatedResync;
+private boolean isRestarting;
 
     public GenerationRequester(
             Topology topology,
@@ -60,6 +63,7 @@ public final class GenerationRequester {
         this.batches = batches;
         this.ownController = ownController;
         token = runId;
+acceptsLostRows = peerRecords.acceptsLostRows();
     }
 
     /** Requires a new generation if {@code next} undoes one. Must precede the saving of that map, so that a restart finds the need. */
@@ -77,6 +81,20 @@ public final class GenerationRequester {
         requireGeneration(true);
     }
 
+    /** A forced start can be withdrawn until a map has committed it, so only the resync after that gives up rows. */
+    public LostRowsPolicy getLostRowsPolicy() {
+        if (acceptsLostRows && check.getAbandonedIds().isEmpty()) {
+            return LostRowsPolicy.GIVE_UP;
+        }
+        return check.isForced() ? LostRowsPolicy.POSTPONE : LostRowsPolicy.WAIT;
+    }
+
+    /** Blocks this node's shards, and restarts it once a map has given them new reset tokens. */
+    public void requireRepeatedResync() {
+        needsRepeatedResync = true;
+        requireResetTokens();
+    }
+
     private boolean undoesField(ShardMap next, ToLongFunction<Shard> getField) {
         return MapBranches.undoesField(
                 topology.getShardMap(), next, topology.getSite(), topology.getMemberId(), getField);
@@ -91,7 +109,8 @@ public final class GenerationRequester {
     public void advanceRequest() {
         topology.getGenerationGate()
                 .setEarlierGrantsEndNanos(check.computeEarlierGrantsEndNanos(topology.getShardMap()));
-        int ownId = topology.getMemberId();
+        topology.setHasSkippedPeers(!check.getAbandonedIds().isEmpty());
+int ownId = topology.getMemberId();
         Member member = topology.findMember(ownId);
         List<Integer> skippedIds = member == null ? List.of() : updateSkippedIds(member);
         if (!skippedIds.isEmpty()) {
@@ -116,7 +135,7 @@ public final class GenerationRequester {
                             .setMemberId(ownId)
                             .addAllSkippedMemberIds(skippedIds)
                             .build());
-        } else if (!givenUpIds.isEmpty()) {
+        } else if (!givenUpIds.isEmpty() || (needsRepeatedResync && member != null && member.getGenerationToken() == token)) {
             repeatResync();
         } else if (member != null && member.getGenerationToken() == token) {
             peerRecords.saveGenerationNeed(false, false);
@@ -172,7 +191,7 @@ public final class GenerationRequester {
             peerRecords.saveAcceptanceOfLostRows();
             batches.runAfterSync(() -> {
                 throw new RestartException(
-                        "The shard map has given up members " + givenUpIds + ", so the resync is repeated");
+                        "The shard map has committed the forced start, so the resync is repeated: givenUpMemberIds=" + givenUpIds);
             });
         }
     }

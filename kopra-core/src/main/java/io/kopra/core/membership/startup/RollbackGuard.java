@@ -1,5 +1,6 @@
 package io.kopra.core.membership.startup;
 
+import io.kopra.core.proto.PeerRecord;
 import io.kopra.api.proto.Member;
 import io.kopra.core.cluster.DirectSender;
 import io.kopra.core.cluster.Messenger;
@@ -214,7 +215,11 @@ public final class RollbackGuard {
 
     private void handleConfirmation(Frame frame, ProgressReport confirmed) {
         Challenge challenge = challengesByMemberId.get(frame.getSenderMemberId());
-        if (challenge == null || challenge.nonce() == confirmed.getNonce()) {
+        PeerRecord record = peerRecords.getRecord(frame.getSenderMemberId());
+        if (challenge == null && record.hasPreResyncRecord() && record.getRunId() != frame.getSenderRunId()) {
+            // Several runs can confirm that record, so a delayed confirmation must not replace a later one.
+            challengeMember(frame.getSenderMemberId());
+        } else if (challenge == null || challenge.nonce() == confirmed.getNonce()) {
             challengesByMemberId.remove(frame.getSenderMemberId());
             peerRecords.recordConfirmedRestart(frame, confirmed.getRecord());
         }
@@ -250,7 +255,7 @@ public final class RollbackGuard {
     private ProgressReport.Builder createReport(int memberId) {
         Challenge challenge = challengesByMemberId.get(memberId);
         return ProgressReport.newBuilder()
-                .setRecord(peerRecords.getRecord(memberId))
+                .setRecord(PeerRecords.getRequiredProgress(peerRecords.getRecord(memberId)))
                 .setNonce(challenge == null ? 0 : challenge.nonce())
                 .setSenderRunId(getRunId())
                 .setIsDiskVerified(topology.isDiskVerified());

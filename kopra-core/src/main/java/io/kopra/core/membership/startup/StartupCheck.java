@@ -1,5 +1,6 @@
 package io.kopra.core.membership.startup;
 
+import io.kopra.core.coordinator.PeerRecords;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
@@ -323,7 +324,7 @@ public final class StartupCheck {
                                 .setHasNeverRun(nodeRecord.getIncarnation() == 0)
                                 .setAwaitsAnswer(listSilentPeers().stream()
                                         .anyMatch(peer -> peer.getMemberId() == query.getMemberId()))
-                                .setRecord(Runs.findPeerRecord(nodeRecord, query.getMemberId())));
+                                .setRecord(PeerRecords.getRequiredProgress(Runs.findPeerRecord(nodeRecord, query.getMemberId()))));
             } else if (handshake.hasProgressReport() && !isFinished && !hasConflict) {
                 handleReport(frame, handshake.getProgressReport());
             }

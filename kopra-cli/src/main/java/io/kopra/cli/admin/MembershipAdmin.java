@@ -4,6 +4,7 @@ import io.kopra.api.KopraException;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
@@ -24,7 +25,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Submits changes to a cluster's members, and follows their progress. */
 public final class MembershipAdmin {
@@ -32,6 +35,9 @@ public final class MembershipAdmin {
 
     private static final Duration NODE_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration RETRY_DELAY = Duration.ofMillis(300);
+
+    /** A node that was started just before a command answers within this time. */
+    private static final Duration NODE_START_TIMEOUT = Duration.ofSeconds(20);
 
     /** The newest map that any member has, and the status of each member that answered, by member id. */
     public record View(ShardMap shardMap, Map<Integer, NodeStatus> statuses) {
@@ -76,8 +82,15 @@ public final class MembershipAdmin {
 
     private final AdminClient admin;
     private final Duration timeout;
+    private final BiConsumer<View, MembershipChange> precondition;
 
     public MembershipAdmin(AdminClient admin, Duration timeout) {
+        this(admin, timeout, (_, _) -> {});
+    }
+
+    /** {@code precondition} runs before each attempt to commit a change, with that attempt's view, and throws to end them. */
+    public MembershipAdmin(AdminClient admin, Duration timeout, BiConsumer<View, MembershipChange> precondition) {
+        this.precondition = precondition;
         this.admin = admin;
         this.timeout = timeout;
     }
@@ -248,6 +261,7 @@ public final class MembershipAdmin {
     }
 
     private ShardMap sendChange(View view, MembershipChange.Builder change) throws InterruptedException {
+        precondition.accept(view, change.build());
         List<Member> members = view.shardMap().getMembersList();
         change.clearDownMemberIds();
         members.stream()
@@ -372,10 +386,48 @@ public final class MembershipAdmin {
 
     /** Returns once a map of at least {@code minVersion} has every shard at its intended voters. */
     public View awaitSettledMap(long minVersion, Consumer<String> onProgress) throws InterruptedException {
+        return awaitView(minVersion, view -> ShardMaps.isConverged(view.shardMap()), onProgress);
+    }
+
+    /** Like {@link #awaitSettledMap}, but also returns once only nodes that the operator has yet to start can continue a recovery. */
+    public View awaitRecovery(long minVersion, Consumer<String> onProgress) throws InterruptedException {
+        long startDeadlineNanos = System.nanoTime() + NODE_START_TIMEOUT.toNanos();
+        View result = awaitView(
+                minVersion,
+                view -> ShardMaps.isConverged(view.shardMap())
+                        || (System.nanoTime() - startDeadlineNanos >= 0 && awaitsOnlyStoppedNodes(view)),
+                onProgress);
+        if (!ShardMaps.isConverged(result.shardMap())) {
+            onProgress.accept(
+                    "The recovery is unfinished. Start the nodes %s empty, or run `kopra node replace` for them"
+                            .formatted(listInvitedMembers(result).stream()
+                                    .map(Member::getNodeName)
+                                    .toList()));
+        }
+        return result;
+    }
+
+    static boolean awaitsOnlyStoppedNodes(View view) {
+        List<Member> invitedMembers = listInvitedMembers(view);
+        return !invitedMembers.isEmpty()
+                && invitedMembers.stream().noneMatch(member -> view.statuses().containsKey(member.getMemberId()))
+                && view.shardMap().getShardsList().stream()
+                        .allMatch(shard -> shard.getBackfillsCount() == 0
+                                && ShardRecords.streamJoinerIds(shard).findAny().isEmpty());
+    }
+
+    private static List<Member> listInvitedMembers(View view) {
+        return view.shardMap().getMembersList().stream()
+                .filter(member -> member.getState() == MemberState.INVITED)
+                .toList();
+    }
+
+    private View awaitView(long minVersion, Predicate<View> isFinal, Consumer<String> onProgress)
+            throws InterruptedException {
         String lastProgress = "";
         while (true) {
             View view = fetchView();
-            if (view.shardMap().getVersion() >= minVersion && ShardMaps.isConverged(view.shardMap())) {
+            if (view.shardMap().getVersion() >= minVersion && isFinal.test(view)) {
                 return view;
             }
             String progress = describeProgress(view);

@@ -30,6 +30,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -142,6 +144,46 @@ public final class NodeCommand {
                 .toList();
     }
 
+    /** Repeats the checks that protect data, since the cluster may change while a command retries. */
+    static void checkChangeIsSafe(View view, MembershipChange change) {
+        view.requireOneBranch();
+        if (change.hasDecommission() || change.hasReplace()) {
+            checkRemovalIsSafe(
+                    view, change.hasReplace() ? change.getReplace().getNodeName() : change.getDecommission());
+        }
+        for (Member member : view.shardMap().getMembersList()) {
+            if (change.getDeclareLost().getMemberIdsList().contains(member.getMemberId()) && view.hasData(member)) {
+                throw createNotLostError(member.getNodeName());
+            }
+        }
+    }
+
+    private static CommandException createNotLostError(String nodeName) {
+        return new CommandException(
+                "INVALID_REQUEST", "Node %s answers and has its data, so it is not lost".formatted(nodeName));
+    }
+
+    /** Like {@link #expandNames}, with only the members that match {@code filter}, if the node has any. */
+    private static List<String> selectNames(View view, Collection<String> names, Predicate<Member> filter) {
+        return names.stream()
+                .flatMap(name -> {
+                    List<String> matchingNames = MemberNames.findMembers(view.shardMap(), name).stream()
+                            .filter(filter)
+                            .map(Member::getNodeName)
+                            .toList();
+                    return (matchingNames.isEmpty() ? expandNames(view, List.of(name)) : matchingNames).stream();
+                })
+                .distinct()
+                .toList();
+    }
+
+    /** Describes the settings that continue from {@code shardMap}, although a map that is given up may have later ones. */
+    static String describeRevertedSettings(ShardMap shardMap) {
+        return ("The cluster goes on with procedure version %d and %d revoked keys. A later deployment, revocation or replica limit"
+                        + " that only the given-up nodes know is undone: repeat it before clients reconnect.")
+                .formatted(shardMap.getProcedures().getActiveNumber(), shardMap.getRevokedKeysCount());
+    }
+
     private static void checkRemovalIsSafe(View view, String nodeName) {
         for (String memberName : expandNames(view, List.of(nodeName))) {
             checkRecoveryIsUnaffected(view, memberName);
@@ -184,10 +226,16 @@ public final class NodeCommand {
             return List.of();
         }
 
+        View awaitResult(MembershipAdmin admin, long minVersion, Consumer<String> onProgress)
+                throws InterruptedException {
+            return admin.awaitSettledMap(minVersion, onProgress);
+        }
+
         @Override
         public CommandResult runCommand(Terminal terminal) throws Exception {
             try (AdminClient client = connection.openAdminClient()) {
-                MembershipAdmin admin = new MembershipAdmin(client, connection.getTimeout());
+                MembershipAdmin admin =
+                        new MembershipAdmin(client, connection.getTimeout(), NodeCommand::checkChangeIsSafe);
                 View view = admin.fetchView().requireOneBranch();
                 List<MembershipChange.Builder> changes = createChanges(admin, view);
                 describeSkippedArguments(view).forEach(line -> terminal.printProgress(Text.escapeText(line)));
@@ -197,8 +245,10 @@ public final class NodeCommand {
                 }
                 return describeNodes(
                         waits
-                                ? admin.awaitSettledMap(
-                                        changed.getVersion(), line -> terminal.printProgress(Text.escapeText(line)))
+                                ? awaitResult(
+                                        admin,
+                                        changed.getVersion(),
+                                        line -> terminal.printProgress(Text.escapeText(line)))
                                 : new View(changed, view.statuses()));
             }
         }
@@ -364,7 +414,7 @@ public final class NodeCommand {
 
         /** Returns the named members that do not serve, or throws if they must not be forced. */
         List<Member> selectForcedMembers(View view) {
-            List<Member> members = expandNames(view, nodeNames).stream()
+            List<Member> members = selectNames(view, nodeNames, view::hasData).stream()
                     .map(name -> getMemberWithData(view, name))
                     .filter(member -> !view.isServing(member))
                     .toList();
@@ -404,7 +454,8 @@ public final class NodeCommand {
                     %s
                     If one of their disks is an old copy or has lost synced writes, acknowledged commits may be lost and reads may be stale.
                     The peers that they wait for are given up: if one returns, it sets its data aside and is rebuilt.
-                    If the disks are current, nothing is lost. To go on, add --accept-data-loss.""".formatted(reasons);
+                    %s
+                    If the disks are current, nothing is lost. To go on, add --accept-data-loss.""".formatted(reasons, describeRevertedSettings(view.shardMap()));
         }
     }
 
@@ -453,6 +504,12 @@ public final class NodeCommand {
             return List.of(change);
         }
 
+        @Override
+        View awaitResult(MembershipAdmin admin, long minVersion, Consumer<String> onProgress)
+                throws InterruptedException {
+            return admin.awaitRecovery(minVersion, onProgress);
+        }
+
         /** The map does not tell a node that has rejoined from a survivor that was admitted before the recovery. */
         @Override
         List<String> describeSkippedArguments(View view) {
@@ -470,18 +527,17 @@ public final class NodeCommand {
             Set<Integer> lostIds = new TreeSet<>();
             boolean isRepeat =
                     expandNames(view, lostNames).stream().anyMatch(name -> isJoiningRecovery(view.shardMap(), name));
-            for (String name : expandNames(view, lostNames)) {
+            for (String name : selectNames(view, lostNames, member -> !view.hasData(member))) {
                 Member member = ShardRecords.findMemberByName(view.shardMap(), name);
                 if (member != null && isRepeat && view.hasData(member) && member.getAdmissionToken() != 0) {
                     // The node may have rejoined since the first command, and finished its copy before the others.
                     continue;
                 }
-                if (member == null || view.hasData(member)) {
-                    throw new CommandException(
-                            "INVALID_REQUEST",
-                            member == null
-                                    ? "The cluster has no node named " + name
-                                    : "Node %s answers and has its data, so it is not lost".formatted(name));
+                if (member == null) {
+                    throw new CommandException("INVALID_REQUEST", "The cluster has no node named " + name);
+                }
+                if (view.hasData(member)) {
+                    throw createNotLostError(name);
                 }
                 lostIds.add(member.getMemberId());
             }
@@ -522,8 +578,14 @@ public final class NodeCommand {
                     - acknowledged commits that only the lost nodes held are lost, and positions can repeat;
                     - a group whose full replicas are all lost comes back empty;
                     - queued messages to or from their groups may be lost or applied twice.
+                    %s
                     The survivors are %s. If a node that you have added or used as a replacement is missing, start it and do not go on.
-                    The lost nodes must stay stopped, or start with empty data directories. To go on, add --accept-data-loss.""".formatted(shards.size(), shardMap.getShardsCount(), emptyCount, survivorNames);
+                    The lost nodes must stay stopped, or start with empty data directories. To go on, add --accept-data-loss.""".formatted(
+                            shards.size(),
+                            shardMap.getShardsCount(),
+                            emptyCount,
+                            describeRevertedSettings(shardMap),
+                            survivorNames);
         }
     }
 }

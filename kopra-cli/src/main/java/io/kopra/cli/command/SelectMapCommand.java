@@ -8,7 +8,10 @@ import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
 import io.kopra.client.AdminClient;
+import io.kopra.core.model.ShardRecords;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,12 +55,29 @@ final class SelectMapCommand implements KopraCommand {
     }
 
     private static String describeRisk(ShardMap selected, List<String> addresses) {
+        Set<Integer> discardedIds = selected.getMembersList().stream()
+                .filter(member -> addresses.contains(member.getAddress()))
+                .map(Member::getMemberId)
+                .collect(Collectors.toSet());
         return """
                 Nothing was changed. The selected map has the nodes %s. The nodes at %s have a conflicting one, whose changes are undone:
                 - a node that is no member of the selected map, or could commit without its voters, sets its data aside;
                 - any other deletes the shards that the selected map does not give it;
                 - commits that only those copies have are lost.
+                %d of %d shards have a majority of their voters among those nodes, and %d all of them. If those set their data aside,
+                such a shard needs `kopra node recover`, and a group whose full replicas are all among them comes back empty.
+                %s
                 A node that `force-start` or `recover` has given up in that branch must start empty. To go on, add --accept-data-loss.""".formatted(
-                selected.getMembersList().stream().map(Member::getNodeName).toList(), addresses);
+                selected.getMembersList().stream().map(Member::getNodeName).toList(),
+                addresses,
+                selected.getShardsList().stream()
+                        .filter(shard -> ShardRecords.countSources(shard, discardedIds::contains)
+                                >= ShardRecords.getMajority(shard))
+                        .count(),
+                selected.getShardsCount(),
+                selected.getShardsList().stream()
+                        .filter(shard -> ShardRecords.streamSourceIds(shard).allMatch(discardedIds::contains))
+                        .count(),
+                NodeCommand.describeRevertedSettings(selected));
     }
 }

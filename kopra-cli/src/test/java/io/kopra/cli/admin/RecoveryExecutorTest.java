@@ -3,6 +3,7 @@ package io.kopra.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.LostMembers;
+import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
@@ -21,6 +22,22 @@ class RecoveryExecutorTest {
                 .setDeclareLost(LostMembers.newBuilder().addMemberIds(3));
 
         assertThat(MembershipAdmin.chooseExecutor(view, change).getMemberId()).isEqualTo(2);
+    }
+
+    @Test
+    void waitEndsOnlyWhileNoInvitedNodeAnswersOrJoins() {
+        ShardMap.Builder shardMap = ShardMap.newBuilder();
+        shardMap.addMembersBuilder().setMemberId(4).setState(MemberState.INVITED);
+        shardMap.addShardsBuilder().addMemberIds(4).addJoinsBuilder().setIsVacant(true);
+
+        assertThat(MembershipAdmin.awaitsOnlyStoppedNodes(new MembershipAdmin.View(shardMap.build(), Map.of())))
+                .isTrue();
+        assertThat(MembershipAdmin.awaitsOnlyStoppedNodes(
+                        new MembershipAdmin.View(shardMap.build(), Map.of(4, NodeStatus.getDefaultInstance()))))
+                .isFalse();
+        shardMap.getShardsBuilder(0).getJoinsBuilder(0).clearIsVacant();
+        assertThat(MembershipAdmin.awaitsOnlyStoppedNodes(new MembershipAdmin.View(shardMap.build(), Map.of())))
+                .isFalse();
     }
 
     private static NodeStatus createStatus(int memberId, long shardMapVersion) {

@@ -197,7 +197,7 @@ public final class FailureDetector {
 
     /** Called before the messages of each frame are handled, so that their replies are sent. */
     public void recordFrame(Peer peer, Frame frame) {
-peer.hasSkippedPeers = frame.getHasSenderSkippedPeers();
+        peer.hasSkippedPeers = frame.getHasSenderSkippedPeers();
         peer.hasSentFrame = true;
         peer.isDisconnected = false;
     }

@@ -14,6 +14,7 @@ public final class GenerationGate {
     private BitSet contestedShards = new BitSet();
     private int shardCount;
     private boolean isGenerationRequired;
+    private boolean mayHaveReplacedRows;
     private long earlierGrantsEndNanos = Long.MIN_VALUE;
 
     /** Returns whether this node's shards may have lost commits, and no map has given them a new generation since. */
@@ -23,6 +24,17 @@ public final class GenerationGate {
 
     public void setGenerationRequired(boolean isRequired) {
         isGenerationRequired = isRequired;
+        mayHaveReplacedRows &= isRequired;
+    }
+
+    /** Called if this node's resync may continue groups from older rows. Requires {@link #isGenerationRequired}. */
+    public void blockSnapshotReads() {
+        mayHaveReplacedRows = true;
+    }
+
+    /** Returns whether a snapshot read could return older rows at a later position, with the previous reset token. */
+    public boolean blocksSnapshotReads() {
+        return mayHaveReplacedRows;
     }
 
     /** Blocks calls until {@code endNanos}, while a voter of a lost map may serve reads that a commit would make stale. */

@@ -21,9 +21,9 @@ public final class Peer {
     boolean isDisconnected;
 
     /** From the last frame. */
-boolean hasSkippedPeers;
+    boolean hasSkippedPeers;
 
-boolean hasSentFrame;
+    boolean hasSentFrame;
     boolean hasSentHeartbeat;
     int standbyShardCount;
     long lastFrameNanos;

@@ -32,7 +32,7 @@ public final class Topology {
     private ShardMap shardMap;
     private final RecentMaps recentMaps;
     private boolean isDiskVerified = true;
-private boolean hasSkippedPeers;
+    private boolean hasSkippedPeers;
     private long mapActiveUntilNanos = Long.MIN_VALUE;
 
     /** The shard in whose current epoch this node has promised to cast no more votes, or -1. */

@@ -1,17 +1,18 @@
 package io.kopra.core.membership;
 
-import io.kopra.core.model.MapTransitions;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.FailureDetector;
+import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.membership.copy.MembershipSender;
 import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.model.MapBranches;
+import io.kopra.core.model.MapTransitions;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
@@ -89,7 +90,9 @@ final class Controller {
             needsRead = false;
             nextUpdateNanos = runtime.getNowNanos() + runtime.intervals().getAcceptTimeoutNanos();
             updateMap(
-                    current -> topology.hasForcedSystemVoter() ? requireBranch(current, planMap(current)) : planMap(current),
+                    current -> topology.hasForcedSystemVoter()
+                            ? requireBranch(current, planMap(current))
+                            : planMap(current),
                     false,
                     _ -> {});
         }
@@ -167,6 +170,16 @@ final class Controller {
                     ErrorCode.UNAVAILABLE, "Another change to the shard map is in progress"));
             return;
         }
+        for (int memberId : change.getDeclareLost().getMemberIdsList()) {
+            Peer peer = topology.findPeer(memberId);
+            if (peer != null && peer.isSendingHeartbeats()) {
+                onFinished.accept(KopraException.createError(
+                        ErrorCode.UNAVAILABLE,
+                        "Node %s runs with its data, so it is not lost"
+                                .formatted(peer.getMember().getNodeName())));
+                return;
+            }
+        }
         updateMap(
                 shardMap -> applyChange(shardMap, change),
                 ShardMaps.requiresForcedReconfiguration(topology.getShardMap(), change),
@@ -187,12 +200,12 @@ final class Controller {
                             + " Start a majority of each shard's voters, or run `kopra node recover`");
         }
         ShardMap successor = raiseVersionIfForced(shardMap, ProvisionalMaps.markConfirmed(changed));
-if (change.hasDeclareLost() && shardMap.getRecoveryMemberId() == ShardRecords.NO_MEMBER) {
+        if (change.hasDeclareLost() && shardMap.getRecoveryMemberId() == ShardRecords.NO_MEMBER) {
             // It may resolve a forced start, of which only the voters of the system shard know.
             successor = requireBranch(shardMap, successor);
         }
         MapTransitions.checkOperatorChange(shardMap, successor);
-return successor;
+        return successor;
     }
 
     /** Returns {@code successor} as the first map of a branch, unless it is that already, or is {@code previous}. */

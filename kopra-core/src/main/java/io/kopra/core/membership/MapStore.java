@@ -88,7 +88,7 @@ final class MapStore {
             ShardMap successor = tryChange(change, onFinished);
             if (successor != null) {
                 boolean startsBranch = successor.getBranchId() != getShardMap().getBranchId();
-submitRequest(createCommit(successor, response), startsBranch, onFinished, _ -> {
+                submitRequest(createCommit(successor, response), startsBranch, onFinished, _ -> {
                     publishMap(successor);
                     // A fallback may have given the version to another map, which every node then has instead.
                     onFinished.accept(
@@ -167,10 +167,17 @@ submitRequest(createCommit(successor, response), startsBranch, onFinished, _ -> 
     }
 
     private void submitRequest(
-            Request.Builder request, boolean startsBranch, Consumer<@Nullable RequestError> onError, Consumer<Response> onSuccess) {
+            Request.Builder request,
+            boolean startsBranch,
+            Consumer<@Nullable RequestError> onError,
+            Consumer<Response> onSuccess) {
         request.setGroupId(ShardRecords.SYSTEM_GROUP_ID).setTimeoutMillis((int)
                 (CALL_TIMEOUT_LEASES * runtime.intervals().leaseNanos() / 1_000_000));
-        Call call = Call.newBuilder().setRequest(request).setIsPrivileged(true).setStartsMapBranch(startsBranch).build();
+        Call call = Call.newBuilder()
+                .setRequest(request)
+                .setIsPrivileged(true)
+                .setStartsMapBranch(startsBranch)
+                .build();
         // A response arrives in the middle of protocol work, where the map must not change.
         host.submitCall(
                 call,

@@ -1,7 +1,5 @@
 package io.kopra.core.membership;
 
-import io.kopra.core.membership.copy.LostRowsPolicy;
-import java.util.function.Supplier;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
@@ -19,6 +17,7 @@ import io.kopra.core.fork.ReplicaSaver;
 import io.kopra.core.membership.copy.CopyContext;
 import io.kopra.core.membership.copy.CopySource;
 import io.kopra.core.membership.copy.HeaderCheckpoints;
+import io.kopra.core.membership.copy.LostRowsPolicy;
 import io.kopra.core.membership.copy.Resync;
 import io.kopra.core.membership.copy.ShardCleaner;
 import io.kopra.core.membership.copy.ShardCopier;
@@ -51,10 +50,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The membership roles of a running node, and the dispatch of messages, maps and ticks to them. */

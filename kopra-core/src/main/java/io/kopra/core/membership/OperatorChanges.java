@@ -154,7 +154,8 @@ final class OperatorChanges {
         requireMajorityWithout(member);
         editor.addMember(TargetShards.setShards(createInvitation(node), TargetShards.getShards(member)));
         editor.setLifecycle(
-                TargetShards.setShards(member.toBuilder(), new BitSet()), new MemberLifecycle.Leaving(member.getKeepsRecoveredData()));
+                TargetShards.setShards(member.toBuilder(), new BitSet()),
+                new MemberLifecycle.Leaving(member.getKeepsRecoveredData()));
     }
 
     private void setAddress(Member node) {

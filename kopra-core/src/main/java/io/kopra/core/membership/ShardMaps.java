@@ -105,8 +105,16 @@ public final class ShardMaps {
                     .containsKey(ShardRecords.computeSystemShard(shardMap));
         }
         Shard systemShard = ShardRecords.getSystemShard(shardMap);
+        // A fallback ends a cutover whose two members survive. A forced map would be a second successor of its parent.
+        long cutoverCount = systemShard.getJoinsList().stream()
+                .filter(join -> !join.getIsVacant()
+                        && join.getFormerMemberId() != ShardRecords.NO_MEMBER
+                        && !lostIds.contains(join.getFormerMemberId())
+                        && !lostIds.contains(systemShard.getMemberIds(join.getSite()))
+                        && !systemShard.getIsRecovering())
+                .count();
         return !lostIds.isEmpty()
-                && ShardRecords.countVoters(systemShard, id -> !lostIds.contains(id))
+                && ShardRecords.countVoters(systemShard, id -> !lostIds.contains(id)) + cutoverCount
                         < ShardRecords.getMajority(systemShard);
     }
 

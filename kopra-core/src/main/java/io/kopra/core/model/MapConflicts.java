@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses between two shard maps (journal/map-branches.md). They conflict if their layouts differ, and each is confirmed since their last common
- * ancestor. Versions come from wall clocks, so they never decide a conflict.
+ * ancestor, or if one has moved a shard that may have served under the other. Versions come from wall clocks, so they never decide a conflict.
  */
 public final class MapConflicts {
     private static final Comparator<ShardMap> VERSION_ORDER =
@@ -85,21 +85,46 @@ public final class MapConflicts {
         }
         MapBranch ancestor = MapBranches.findCommonAncestor(lower, higher);
         if (ProvisionalMaps.getConfirmedVersion(lower) <= ancestor.getLastVersion()) {
-            return higher;
+            return streamContestedShards(lower, higher, ancestor).findAny().isEmpty() ? higher : null;
         } else if (ProvisionalMaps.getConfirmedVersion(higher) <= ancestor.getLastVersion()) {
-            return lower;
+            return streamContestedShards(higher, lower, ancestor).findAny().isEmpty() ? lower : null;
         }
         return MapBranches.hashLayout(lower) == MapBranches.hashLayout(higher) ? higher : null;
+    }
+
+    /**
+     * Returns the records in {@code own} of the shards that may have served in a new generation of that branch, while {@code other}
+     * has given them other members. Those hold another history, so no node may choose between the two by itself.
+     */
+    private static Stream<Shard> streamContestedShards(ShardMap own, ShardMap other, MapBranch ancestor) {
+        if (Math.min(own.getClusterVersion(), other.getClusterVersion()) < ClusterVersions.RELEASE_0_7) {
+            return Stream.empty();
+        }
+        return IntStream.range(0, own.getShardsCount())
+                .filter(index -> {
+                    Shard ownRecord = own.getShards(index);
+                    Shard otherRecord = other.getShards(index);
+                    return ownRecord.getEpoch() > ancestor.getLastVersion()
+                            && ownRecord.getGeneration() != otherRecord.getGeneration()
+                            && !ownRecord.getMemberIdsList().equals(otherRecord.getMemberIdsList());
+                })
+                .mapToObj(own::getShards);
     }
 
     private static boolean canLeaveBranch(ShardMap own, ShardMap other, NodeRecord node) {
         MapBranch ancestor = MapBranches.findCommonAncestor(own, other);
         return node.getMemberId() <= ancestor.getLastMemberId()
                 && (ShardRecords.isEvicted(other, node.getMemberId())
-                        || MapBranches.hashLayout(own) == ancestor.getLayoutHash()
-                        || IntStream.range(0, own.getShardsCount())
-                                .noneMatch(index ->
-                                        hasMoved(own.getShards(index), other.getShards(index), ancestor, node)));
+                        || (hasUnmovedShards(own, other, ancestor, node)
+                                && streamContestedShards(own, other, ancestor)
+                                        .noneMatch(shard ->
+                                                ShardRecords.isStoredBy(shard, node.getSite(), node.getMemberId()))));
+    }
+
+    private static boolean hasUnmovedShards(ShardMap own, ShardMap other, MapBranch ancestor, NodeRecord node) {
+        return MapBranches.hashLayout(own) == ancestor.getLayoutHash()
+                || IntStream.range(0, own.getShardsCount())
+                        .noneMatch(index -> hasMoved(own.getShards(index), other.getShards(index), ancestor, node));
     }
 
     /** Returns whether {@code node} stores the shard in either branch, and its own branch has given the shard other sources. */

@@ -1,10 +1,10 @@
 package io.kopra.core.model;
 
-import io.kopra.api.proto.MemberState;
-import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.KopraException;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import java.util.Map;
@@ -24,7 +24,7 @@ public final class MapTransitions {
     private long subjectId;
 
     private MapTransitions(ShardMap previous, ShardMap next, boolean isOperatorInput) {
- this.isOperatorInput = isOperatorInput;
+        this.isOperatorInput = isOperatorInput;
         this.previous = previous;
         this.next = next;
         nextMembers = indexMembers(next);
@@ -83,9 +83,9 @@ public final class MapTransitions {
                         && next.getSitesList().equals(previous.getSitesList())
                         && next.getShardsCount() == previous.getShardsCount(),
                 "cluster_id, sites and the shard count are constant");
-}
+    }
 
-private void checkMap() {
+    private void checkMap() {
         requireRule(
                 next.getVersion() > previous.getVersion() && MapBranches.descendsFrom(next, previous),
                 "a map descends from its predecessor, with a higher version");
@@ -217,6 +217,7 @@ private void checkMap() {
     }
 
     private static Map<Integer, Member> indexMembers(ShardMap shardMap) {
-        return shardMap.getMembersList().stream().collect(Collectors.toMap(Member::getMemberId, member -> member, (first, _) -> first));
+        return shardMap.getMembersList().stream()
+                .collect(Collectors.toMap(Member::getMemberId, member -> member, (first, _) -> first));
     }
 }

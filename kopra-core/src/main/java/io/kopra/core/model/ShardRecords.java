@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -86,10 +87,11 @@ public final class ShardRecords {
     /**
      * If {@code next} abandons {@code own}, returns the members that had no votes in any shard in which it keeps its own. Its
      * records of those protect no commit, and may describe a history that a forced start has given up. The result
-     * also has the members that only the branch of {@code previous} has added.
+     * also has the members that only the branch of {@code previous} has added, and those of {@link #streamRenewedMemberIds}.
      */
     public static List<Integer> listUnrelatedMemberIds(ShardMap previous, ShardMap next, NodeRecord own) {
-        IntStream undoneIds = MapBranches.streamUndoneMemberIds(previous, next);
+        IntStream undoneIds = IntStream.concat(
+                MapBranches.streamUndoneMemberIds(previous, next), streamRenewedMemberIds(previous, next, own));
         if (!isEvicted(next, own.getMemberId())) {
             return undoneIds.boxed().toList();
         }
@@ -107,6 +109,26 @@ public final class ShardRecords {
                 .distinct()
                 .boxed()
                 .toList();
+    }
+
+    /**
+     * Returns the members that share no shard with {@code own}, and have got a new generation in one of theirs. They have started
+     * without its answer, so its records of them may describe a history that the generation has ended.
+     */
+    private static IntStream streamRenewedMemberIds(ShardMap previous, ShardMap next, NodeRecord own) {
+        Set<Integer> memberIds = IntStream.range(0, next.getShardsCount())
+                .filter(index -> getGeneration(previous.getShards(index)) != getGeneration(next.getShards(index)))
+                .flatMap(index -> streamSourceIds(next.getShards(index)))
+                .boxed()
+                .collect(Collectors.toCollection(TreeSet::new));
+        for (int index = 0; index < next.getShardsCount() && !memberIds.isEmpty(); index++) {
+            Shard shard = next.getShards(index);
+            if (isStoredBy(shard, own.getSite(), own.getMemberId())) {
+                shard.getMemberIdsList().forEach(memberIds::remove);
+                streamCopySourceIds(shard).forEach(memberIds::remove);
+            }
+        }
+        return memberIds.stream().mapToInt(Integer::intValue);
     }
 
     /** Returns whether no data of member {@code skippedId} counts in any shard that {@code forced} stores. */

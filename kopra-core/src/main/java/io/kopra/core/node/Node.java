@@ -1,6 +1,5 @@
 package io.kopra.core.node;
 
-import io.kopra.core.model.MapTransitions;
 import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
 import io.kopra.api.RequestValidator;
@@ -29,6 +28,7 @@ import io.kopra.core.membership.startup.JoinRequester;
 import io.kopra.core.membership.startup.StartupCheck;
 import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.MapConflicts;
+import io.kopra.core.model.MapTransitions;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
@@ -480,7 +480,7 @@ public final class Node implements CallHandler {
             return;
         }
         MapTransitions.checkSelectedMap(own, selected);
-// Clients may have read commits of the discarded branch, in any shard.
+        // Clients may have read commits of the discarded branch, in any shard.
         if (running != null) {
             running.requireResetTokens();
         } else if (!Objects.requireNonNull(startupCheck).tryRequireResetTokens()) {

@@ -70,6 +70,10 @@ public final class Router {
 
     /** See {@link CallHandler#serveSimpleReads}. */
     void serveSimpleReads(Call caller, List<SimpleRead> simpleReads, SimpleRead.Receiver receiver) {
+        if (topology.getGenerationGate().blocksSnapshotReads()) {
+            receiver.declineReads(simpleReads);
+            return;
+        }
         reads.serveSimpleReads(caller, simpleReads, (finishedReads, responses) -> {
             for (int index = 0; index < responses.size(); index++) {
                 if (responses.get(index) != null) {

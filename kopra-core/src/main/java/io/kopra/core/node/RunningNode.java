@@ -1,6 +1,5 @@
 package io.kopra.core.node;
 
-import java.util.Set;
 import com.google.common.collect.Lists;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.PrepareErasureRequest;
@@ -49,6 +48,7 @@ import io.kopra.core.wire.ReplicaMessage;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +72,7 @@ final class RunningNode implements Membership.Host {
     private final HeaderCheckpoints listingCheckpoints;
     private final NodeRecord nodeRecord;
     private final long runId;
-private final Set<Integer> abandonedIds;
+    private final Set<Integer> abandonedIds;
 
     /** Null once the disk is verified. Until then this node exchanges only handshakes, heartbeats and copies. */
     private @Nullable Resync resync;
@@ -90,7 +90,7 @@ private final Set<Integer> abandonedIds;
         this.runtime = runtime;
         this.batches = batches;
         this.nodeRecord = nodeRecord;
-abandonedIds = check.getAbandonedIds();
+        abandonedIds = check.getAbandonedIds();
         topology = new Topology(
                 check.getShardMap(),
                 nodeRecord.getMemberId(),
@@ -155,7 +155,8 @@ abandonedIds = check.getAbandonedIds();
                 messenger,
                 batches,
                 nodeRecord,
-                peerRecords, abandonedIds,
+                peerRecords,
+                abandonedIds,
                 membership::handleRestart,
                 membership::getFallbackState);
         generationRequester = new GenerationRequester(
@@ -165,14 +166,17 @@ abandonedIds = check.getAbandonedIds();
                         || nodeRecord.getNeedsGeneration()
                         || nodeRecord.getNeedsResetToken());
 
+        if (peerRecords.acceptsLostRows() && nodeRecord.getNeedsResetToken()) {
+            topology.getGenerationGate().blockSnapshotReads();
+        }
         topology.setDiskVerified(!nodeRecord.hasResyncBaseline());
-check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
+        check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::runTick);
         runtime.timers().scheduleRepeating(runtime.intervals().getTickNanos(), this::updateProcedures);
         if (nodeRecord.hasResyncBaseline()) {
             // This node votes before it has a new watermark. The disk that the old one attests lacks those votes.
             runtime.environment().syncWatermark().eraseWatermark();
-            
+
             resync = membership.startResync(
                     nodeRecord,
                     check.getConfirmedReports().values(),
@@ -260,12 +264,12 @@ check.getConfirmedReports().forEach(rollbackGuard::confirmProgress);
             return;
         }
         if (resync.needsRepeat()) {
-generationRequester.requireRepeatedResync();
-}
-resync = null;
-batches.runAfterSync(() -> runtime.timers().scheduleAfter(0, () -> {
-// An open frame has `is_sender_resyncing`, so it must get no vote.
-messenger.flushFrames(Long.MAX_VALUE);
+            generationRequester.requireRepeatedResync();
+        }
+        resync = null;
+        batches.runAfterSync(() -> runtime.timers().scheduleAfter(0, () -> {
+            // An open frame has `is_sender_resyncing`, so it must get no vote.
+            messenger.flushFrames(Long.MAX_VALUE);
             topology.setDiskVerified(true);
             membership.startVoting();
             startWatermarkOnceListed(batches.getSyncedSequence());
@@ -326,10 +330,10 @@ messenger.flushFrames(Long.MAX_VALUE);
     }
 
     private Frame.Builder createFrame() {
-boolean hasStartFields = runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7);
-return Frame.newBuilder()
-.setIsSenderResyncing(hasStartFields && !topology.isDiskVerified())
-.setHasSenderSkippedPeers(hasStartFields && !abandonedIds.isEmpty())
+        boolean hasStartFields = runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7);
+        return Frame.newBuilder()
+                .setIsSenderResyncing(hasStartFields && !topology.isDiskVerified())
+                .setHasSenderSkippedPeers(hasStartFields && !abandonedIds.isEmpty())
                 .setFormatVersion(Network.PROTOCOL_VERSION)
                 .setClusterVersion(runtime.clusterVersion().getVersion())
                 .setClusterId(getShardMap().getClusterId())

@@ -22,6 +22,7 @@ public final class StoreKeys {
     public static final ByteString SHARD_TERMS = ByteString.copyFromUtf8("t");
     public static final ByteString MAP_FALLBACK = ByteString.copyFromUtf8("f");
     public static final ByteString SCRUB_RECORD = ByteString.copyFromUtf8("v");
+    public static final ByteString EMPTIED_GROUP_COUNT = ByteString.copyFromUtf8("e");
 
     /** Before the id of a saved copy: its record. */
     public static final ByteString SAVED_COPIES = ByteString.copyFromUtf8("k");

@@ -141,7 +141,9 @@ public final class CallTable {
             call.sendError(
                     ErrorCode.UNAVAILABLE,
                     "A forced start is unfinished, so a skipped node may have a later shard map. Start that node, or wait until the forced one serves");
-        } else if (call.getRequest().getRead().getConsistency() == Consistency.AT_LEAST || !tryAwaitGeneration(call)) {
+        } else if ((call.getRequest().getRead().getConsistency() == Consistency.AT_LEAST
+                        && !topology.getGenerationGate().blocksSnapshotReads())
+                || !tryAwaitGeneration(call)) {
             router.accept(call);
         }
     }
@@ -169,7 +171,7 @@ public final class CallTable {
     private boolean awaitsGeneration(PendingCall call) {
         return topology.getGenerationGate().blocksCall(call.getRequest().getGroupId(), runtime.getNowNanos())
                 && topology.findVotersIfVoting(call.getShard()) != null
-                && needsMajority(call);
+                && (needsMajority(call) || topology.getGenerationGate().blocksSnapshotReads());
     }
 
     private void routeBlockedCalls() {

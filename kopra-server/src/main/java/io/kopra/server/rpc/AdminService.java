@@ -1,8 +1,5 @@
 package io.kopra.server.rpc;
 
-import io.kopra.client.config.Addresses;
-import io.kopra.api.proto.Member;
-import java.util.List;
 import com.google.common.base.Ascii;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -27,6 +24,7 @@ import io.kopra.api.proto.ListSavedCopiesRequest;
 import io.kopra.api.proto.ListSavedCopiesResponse;
 import io.kopra.api.proto.LoadProceduresRequest;
 import io.kopra.api.proto.LoadProceduresResponse;
+import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
@@ -37,10 +35,12 @@ import io.kopra.api.proto.ReadSavedCopyResponse;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.client.config.Addresses;
 import io.kopra.core.node.Node;
 import io.kopra.server.procedure.DeployedProcedures;
 import io.kopra.server.reactor.Priority;
 import io.kopra.server.reactor.Reactor;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -141,16 +141,15 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
 
     /** Every node dials each address in the shard map, so a malformed one must not get there. */
     static void requireValidAddresses(MembershipChange change) {
-        List<String> addresses =
-                switch (change.getKindCase()) {
-                    case ADD -> List.of(change.getAdd().getAddress());
-                    case REPLACE -> List.of(change.getReplace().getNewAddress());
-                    case SET_ADDRESS -> List.of(change.getSetAddress().getAddress());
-                    default ->
-                        change.getSelectMap().getMembersList().stream()
-                                .map(Member::getAddress)
-                                .toList();
-                };
+        List<String> addresses = switch (change.getKindCase()) {
+            case ADD -> List.of(change.getAdd().getAddress());
+            case REPLACE -> List.of(change.getReplace().getNewAddress());
+            case SET_ADDRESS -> List.of(change.getSetAddress().getAddress());
+            default ->
+                change.getSelectMap().getMembersList().stream()
+                        .map(Member::getAddress)
+                        .toList();
+        };
         try {
             addresses.forEach(Addresses::parseAddress);
         } catch (IllegalArgumentException e) {

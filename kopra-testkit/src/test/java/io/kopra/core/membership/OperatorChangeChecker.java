@@ -92,14 +92,17 @@ public final class OperatorChangeChecker {
         }
         for (BackupChange.Kind kind : EnumSet.complementOf(EnumSet.of(BackupChange.Kind.UNRECOGNIZED))) {
             changes.add(MembershipChange.newBuilder()
-                    .setBackup(
-                            BackupChange.newBuilder().setKind(kind).setRunId(1).setObservedState(shardMap.getBackup())));
+                    .setBackup(BackupChange.newBuilder()
+                            .setKind(kind)
+                            .setRunId(1)
+                            .setObservedState(shardMap.getBackup())));
         }
         String keyHash = "0".repeat(64);
         changes.addAll(List.of(
                 MembershipChange.newBuilder(),
                 MembershipChange.newBuilder().setDeclareRollback(true),
-                MembershipChange.newBuilder().setRevokeKey(RevokedKey.newBuilder().setKeyHash(keyHash)),
+                MembershipChange.newBuilder()
+                        .setRevokeKey(RevokedKey.newBuilder().setKeyHash(keyHash)),
                 MembershipChange.newBuilder().setUnrevokeKey(keyHash),
                 MembershipChange.newBuilder()
                         .setSetProcedures(ProcedureState.newBuilder(shardMap.getProcedures())
@@ -107,8 +110,8 @@ public final class OperatorChangeChecker {
                 MembershipChange.newBuilder()
                         .setFinalizeUpgrade(UpgradeFinalization.newBuilder()
                                 .setClusterVersion(shardMap.getClusterVersion() + 1)
-                                .putAllHighestVersions(
-                                        memberIds.stream().collect(Collectors.toMap(id -> id, _ -> Integer.MAX_VALUE))))));
+                                .putAllHighestVersions(memberIds.stream()
+                                        .collect(Collectors.toMap(id -> id, _ -> Integer.MAX_VALUE))))));
         return changes;
     }
 

@@ -14,7 +14,6 @@ import io.kopra.api.proto.Shard;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.NodeMessage;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
@@ -93,6 +92,9 @@ class CutoverRollbackScenarioTest {
             script.commitWrites(A, List.of(groupId), 1);
         }
         heal.run();
+        if (losesMap) {
+            moves.selectMap(joiner);
+        }
         script.runFor(25 * LEASE_NANOS);
 
         assertThat(voters.get(C).getData().getMemberId()).isNotEqualTo(memberIds.get(C));
@@ -118,7 +120,6 @@ class CutoverRollbackScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "lost_map_sets_restored_voters_aside", failure = "the restored voters that keep their data")
     void restoredVotersKeepTheirLaterCommitWhenALostMapReturns() {
         copyCommitsToLearner(true).run();
         script.awaitSettledMembers();
@@ -135,6 +136,9 @@ class CutoverRollbackScenarioTest {
                 .filteredOn(voter -> memberIds.contains(voter.getData().getMemberId()))
                 .as("the restored voters that keep their data")
                 .isEqualTo(voters);
+        moves.selectMap(voters.get(A));
+        moves.auditCluster();
+        assertThat(script.readCount(groupId, C)).isOne();
     }
 
     /** Returns the action that lets the cutover start. */

@@ -14,11 +14,13 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Replacement;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.MemberReport;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** The steps and questions of scenarios in which the shard of {@code GROUP_ID} moves or is rebuilt. */
@@ -40,6 +42,23 @@ record MoveScript(ScriptedCluster script) {
         for (int attempt = 0; script.changeMembership(getOperatorSite(), change) != null; attempt++) {
             assertThat(attempt).isLessThan(10);
             script.runFor(LEASE_NANOS / 2);
+        }
+    }
+
+    /** Runs {@code kopra node select-map} with the map of {@code holder}, once a node reports a conflict. */
+    void selectMap(Machine holder) {
+        script.runUntil(() -> script.cluster.getMachines().stream()
+                .map(Machine::getStatus)
+                .anyMatch(status -> status != null && status.getConflictingMapAddressesCount() > 0));
+        MembershipChange change = MembershipChange.newBuilder()
+                .setSelectMap(Objects.requireNonNull(holder.getShardMap()))
+                .build();
+        for (Machine machine : script.cluster.getMachines()) {
+            ShardMap ownMap = machine.getShardMap();
+            if (ownMap != null && MapConflicts.haveConflict(ownMap, change.getSelectMap())) {
+                machine.getData().allowLossReport();
+            }
+            machine.changeMembership(change, _ -> {});
         }
     }
 

@@ -47,8 +47,10 @@ class OperatorChangeSimulationTest {
         MoveScript moves = new MoveScript(script);
         Runnable finishJoins = moves.holdJoins();
         moves.replaceNode(A);
-        script.runUntil(() -> moves.getLatestMap().getShardsList().stream().anyMatch(shard -> shard.getJoinsCount() > 0));
-        List.of(B, C).forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        script.runUntil(
+                () -> moves.getLatestMap().getShardsList().stream().anyMatch(shard -> shard.getJoinsCount() > 0));
+        List.of(B, C)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
         MembershipChange.Builder recovery = MembershipChange.newBuilder()
                 .setDeclareLost(LostMembers.newBuilder().addMemberIds(2).addMemberIds(3));
         script.runFor(5 * LEASE_NANOS);

@@ -141,6 +141,7 @@ class RecoveryForkScenarioTest {
         script.runFor(LEASE_NANOS);
         deliverFrames.run();
         heal.run();
+        new MoveScript(script).selectMap(joiner);
 
         recoverCluster(script, mapMemberIds.contains(1) ? 1 : 0, lostMemberIds);
         script.runFor(10 * LEASE_NANOS);

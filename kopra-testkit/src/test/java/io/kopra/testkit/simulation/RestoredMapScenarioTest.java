@@ -75,6 +75,7 @@ class RestoredMapScenarioTest {
         assertThat(script.changeMembership(A, MembershipChange.newBuilder().setDrain(drained.getName())))
                 .isNull();
         script.awaitSettledMembers();
+        Machine successor = script.cluster.findVoter(groupIds.getFirst(), B);
         List<Runnable> restarts = script.cluster.getMachines().stream()
                 .filter(machine -> !restored.contains(machine))
                 .map(Machine::killProcess)
@@ -101,6 +102,7 @@ class RestoredMapScenarioTest {
         });
 
         restarts.forEach(Runnable::run);
+        new MoveScript(script).selectMap(successor);
         script.runFor(30 * LEASE_NANOS);
 
         assertThat(notices)

@@ -55,6 +55,7 @@ class UnadmittedSenderScenarioTest {
     @Test
     void memberLearnsOfItsRemovalFromPeersThatHaveAllRestarted() {
         Runnable heal = script.isolateSites(B);
+        script.runFor(LEASE_NANOS);
         script.getMachine(B).getData().allowLossReport();
         MembershipChange.Builder change = MembershipChange.newBuilder()
                 .setDeclareLost(LostMembers.newBuilder().addMemberIds(2));

@@ -9,6 +9,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
@@ -21,6 +22,7 @@ import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.MembershipMessage;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
+import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A start gives up no rows, no disk and no shard map before a map has committed it. */
 class UncommittedForcedStartScenarioTest {
+    private static final long OLD_POSITION = 3;
+
     private ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(1, 1, 1));
     private MoveScript moves = new MoveScript(script);
 
@@ -67,26 +71,14 @@ class UncommittedForcedStartScenarioTest {
     @Test
     void withdrawnForcedStartOfAnOldDiskLeavesItsRowsAndItsLog() {
         startCluster(3);
-        moves.setFullSites("b", "a");
-        script.commitWrite(B);
-        script.runFor(LEASE_NANOS);
-        long oldPosition = script.describeReplica(GROUP_ID, A).getCommitPosition();
-        Runnable heal = dropFrames(List.of(A), C);
-        MachineData.Backup backup = script.getMachine(A).getData().createBackup();
-        moves.setFullSites("a", "b");
-        moves.setFullSites("b", "a");
-        script.commitWrite(B);
-        script.runFor(2 * LEASE_NANOS);
-        Runnable restartSkipped = script.getMachine(B).killProcess();
-        restoreBackup(A, backup);
-        heal.run();
+        Runnable restartSkipped = restoreOldDiskWithoutCurrentRows();
         Runnable allowMapChanges = script.dropMessages(
                 sent -> ShardRecords.isSystemGroup(sent.body().groupId()));
         forceStart(A);
         script.runUntil(() -> getStatus(A).getState() == NodeState.RUNNING);
 
-        assertThat(script.describeReplica(GROUP_ID, C).getStablePosition()).isGreaterThan(oldPosition);
-        assertThat(script.describeReplica(GROUP_ID, A).getCommitPosition()).isEqualTo(oldPosition);
+        assertThat(script.describeReplica(GROUP_ID, C).getStablePosition()).isGreaterThan(OLD_POSITION);
+        assertThat(script.describeReplica(GROUP_ID, A).getCommitPosition()).isEqualTo(OLD_POSITION);
         script.getMachine(A).killProcess().run();
         restartSkipped.run();
         allowMapChanges.run();
@@ -95,8 +87,8 @@ class UncommittedForcedStartScenarioTest {
     }
 
     @Test
-void forcedNodeOfADemotedSiteKeepsTheLastRows() {
-startCluster(5);
+    void forcedNodeOfADemotedSiteKeepsTheLastRows() {
+        startCluster(5);
         script.commitWrite(A);
         script.runFor(LEASE_NANOS);
         Runnable heal = dropFrames(List.of(C, D), E);
@@ -105,20 +97,43 @@ startCluster(5);
         moves.setFullSites("a", "b", "d");
         script.runFor(4 * LEASE_NANOS);
         moves.setFullSites("b", "a", "d");
-script.runFor(2 * LEASE_NANOS);
-assertThat(script.describeReplica(GROUP_ID, E).getStablePosition()).isGreaterThan(2);
+        script.runFor(2 * LEASE_NANOS);
+        assertThat(script.describeReplica(GROUP_ID, E).getStablePosition()).isGreaterThan(2);
         List<Runnable> restarts = List.of(stopSkippedPeer(A), stopSkippedPeer(B));
         restoreBackup(C, fullBackup);
         restoreBackup(D, witnessBackup);
         heal.run();
-        Runnable deliverRequests = script.dropCopyMessages(sent -> sent.sender().getSite() == D && sent.request().hasListHeaders());
-forceStart(C, D);
-script.runFor(2 * LEASE_NANOS);
-deliverRequests.run();
+        Runnable deliverRequests = script.dropCopyMessages(
+                sent -> sent.sender().getSite() == D && sent.request().hasListHeaders());
+        forceStart(C, D);
+        script.runFor(2 * LEASE_NANOS);
+        deliverRequests.run();
 
         assertThat(script.readCount(GROUP_ID, C)).isOne();
         restarts.forEach(Runnable::run);
         moves.auditCluster();
+    }
+
+    @Test
+    void olderRowsAreNotReadBeforeTheResetTokenChanges() {
+        startCluster(3);
+        restoreOldDiskWithoutCurrentRows();
+        script.dropMessages(sent -> ShardRecords.isSystemGroup(sent.body().groupId())
+                && ShardRecords.isEvicted(
+                        Objects.requireNonNull(script.getMachine(C).getShardMap()), 2));
+        forceStart(A);
+        script.runFor(8 * LEASE_NANOS);
+        assertThat(getStatus(A).getState()).isEqualTo(NodeState.RUNNING);
+        assertThat(ShardRecords.isEvicted(moves.getLatestMap(), 2)).isTrue();
+
+        assertThat(script.submit(
+                                A,
+                                script.createRequest(GROUP_ID)
+                                        .setRead(Ledger.createRead(Consistency.SNAPSHOT))
+                                        .build())
+                        .awaitResponse()
+                        .hasError())
+                .isTrue();
     }
 
     @Test
@@ -128,8 +143,8 @@ deliverRequests.run();
         Machine machine = script.getMachine(B);
         Runnable restart = machine.cutPower();
         MachineData.Backup latestDisk = machine.getData().createBackup();
-        Runnable allowResync =
-                script.addRule(transmission -> transmission.dropMembershipMessages(MembershipMessage::hasResyncSummary));
+        Runnable allowResync = script.addRule(
+                transmission -> transmission.dropMembershipMessages(MembershipMessage::hasResyncSummary));
         restart.run();
         script.runFor(3 * LEASE_NANOS);
         machine.killProcess().run();
@@ -147,8 +162,9 @@ deliverRequests.run();
         startCluster(3);
         Runnable restartSkipped = stopSkippedPeer(A);
         script.getMachine(B).cutPower().run();
-        Runnable deliverRequests = script.addRule(transmission -> transmission.dropMembershipMessages(MembershipMessage::hasMemberReport));
-forceStart(B);
+        Runnable deliverRequests =
+                script.addRule(transmission -> transmission.dropMembershipMessages(MembershipMessage::hasMemberReport));
+        forceStart(B);
         script.runFor(3 * LEASE_NANOS);
         MembershipChange.Builder change = MembershipChange.newBuilder()
                 .setLimitReplicas(ReplicaLimit.newBuilder().setSite(C).setShardPercent(50));
@@ -177,6 +193,23 @@ forceStart(B);
         script.getMachine(A).getData().allowEviction();
         deliverRows.run();
         restartForced.run();
+        return restartSkipped;
+    }
+
+    /** A returns to {@link #OLD_POSITION}. Only B has later rows, and is stopped until the returned action runs. */
+    private Runnable restoreOldDiskWithoutCurrentRows() {
+        moves.setFullSites("b", "a");
+        script.commitWrite(B);
+        script.runFor(LEASE_NANOS);
+        Runnable heal = dropFrames(List.of(A), C);
+        MachineData.Backup backup = script.getMachine(A).getData().createBackup();
+        moves.setFullSites("a", "b");
+        moves.setFullSites("b", "a");
+        script.commitWrite(B);
+        script.runFor(2 * LEASE_NANOS);
+        Runnable restartSkipped = stopSkippedPeer(B);
+        restoreBackup(A, backup);
+        heal.run();
         return restartSkipped;
     }
 
@@ -212,7 +245,8 @@ forceStart(B);
         script.runFor(2 * LEASE_NANOS);
         for (int site : sites) {
             assertThat(getStatus(site).getState()).isEqualTo(NodeState.STARTING);
-            assertThat(script.changeMembership(site, MembershipChange.newBuilder().setForceStart(true)))
+            assertThat(script.changeMembership(
+                            site, MembershipChange.newBuilder().setForceStart(true)))
                     .isNull();
         }
     }

@@ -24,6 +24,7 @@ import io.kopra.core.proto.LogId;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.PulledGroup;
 import io.kopra.core.proto.Skip;
+import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.HeapTails;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.replica.Replica;
@@ -75,9 +76,9 @@ final class CopyPage {
         boolean isLost;
 
         /** The replica keeps its rows and its log, because a repeated resync or a recovery decides on them. */
-boolean isPostponed;
+        boolean isPostponed;
 
-boolean isForked;
+        boolean isForked;
 
         /** The position of this node's rows before any pull, or 0. Pulled rows may be later than every listed header. */
         long loadedRowsPosition;
@@ -190,6 +191,7 @@ boolean isForked;
     private final NodeRuntime runtime;
     private final Topology topology;
     private final LocalVoter localVoter;
+    private final BatchWriter batches;
     private final ReplicaCache replicas;
     private final ReplicaLog replicaLog;
     private final List<Listing> listings;
@@ -200,8 +202,8 @@ boolean isForked;
 
     private boolean isReleased;
     private boolean isResync;
-private boolean hasAllSources;
-private boolean keepsLastRows;
+    private boolean hasAllSources;
+    private boolean keepsLastRows;
     private boolean defersRows;
     /** Present in the pass of a learner. */
     private @Nullable ListingCursors passCursors;
@@ -217,6 +219,7 @@ private boolean keepsLastRows;
         runtime = context.runtime();
         topology = context.topology();
         localVoter = context.localVoter();
+        batches = context.batches();
         replicas = context.replicas();
         replicaLog = context.replicaLog();
         this.listings = listings;
@@ -577,7 +580,7 @@ private boolean keepsLastRows;
     }
 
     /**
-     * Returns whether the group's rows are left to a backfill. The map's own rows must be here before any map can end the join. 
+     * Returns whether the group's rows are left to a backfill. The map's own rows must be here before any map can end the join.
      */
     private boolean isDeferred(Group group) {
         return defersRows
@@ -690,7 +693,8 @@ private boolean keepsLastRows;
         boolean mayBeNeeded = isResync
                 ? rowsPosition < group.getStablePosition() || lostRowsPolicy != LostRowsPolicy.WAIT
                 : isRecovering(replica);
-        return mayBeNeeded && replica.hasRows()
+        return mayBeNeeded
+                && replica.hasRows()
                 && rowsPosition > 0
                 && IntStream.range(0, listings.size()).noneMatch(index -> {
                     GroupHeader header = group.headers[index];
@@ -702,7 +706,8 @@ private boolean keepsLastRows;
 
     /** Once nothing is left to pull: returns false if some group still lacks rows, which only a later listing can show. */
     boolean canFinish() {
-        return groups.values().stream().allMatch(group -> group.isFallback || group.isPostponed || !lacksRows(group) || isDeferred(group));
+        return groups.values().stream()
+                .allMatch(group -> group.isFallback || group.isPostponed || !lacksRows(group) || isDeferred(group));
     }
 
     Set<String> listForkedGroupIds() {
@@ -790,7 +795,7 @@ private boolean keepsLastRows;
         }
         // In a resync, a group that lacks rows gets them by an ordinary snapshot, once a source has caught up.
         if (lacksRows(group) && group.isLost) {
-            runtime.countEvent(EventCounts.Event.EMPTIED_GROUPS);
+            EmptiedGroups.countGroup(runtime, batches);
             // The rows change without an entry, so the history id must change with them.
             GroupState.Builder state = replica.getState().toBuilder()
                     .setHistoryId(HistoryChain.computeRecoveredId(HistoryIds.NONE, replica.getCommitPosition()))

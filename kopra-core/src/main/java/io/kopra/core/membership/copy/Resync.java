@@ -1,6 +1,5 @@
 package io.kopra.core.membership.copy;
 
-import java.util.function.Supplier;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
@@ -16,8 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -45,7 +44,7 @@ public final class Resync {
     /** The unfinished shards that wait for a forced start, because no source has the rows of one of their groups. */
     private final BitSet lostRowsShards = new BitSet();
 
-private boolean needsRepeat;
+    private boolean needsRepeat;
 
     /** {@code isExempt} selects the members that are not waited for, because their data is gone. */
     public Resync(

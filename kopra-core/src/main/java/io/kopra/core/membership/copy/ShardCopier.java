@@ -77,6 +77,7 @@ public final class ShardCopier {
         batches = context.batches();
         terms = context.localVoter().terms();
         copiedJoinEpochs.putAll(recoveredJoinEpochs);
+        EmptiedGroups.loadCount(runtime);
     }
 
     /** Returns, by shard, the join epochs for which this node may be made a voter. */

@@ -64,9 +64,9 @@ final class ShardCopy {
     private Map<String, Long> earlierStablePositions = Map.of();
 
     /** An earlier listing of this page did not yield all rows. */
-private boolean isRelisting;
+    private boolean isRelisting;
 
-private ByteString startKey;
+    private ByteString startKey;
     private long requestId;
     private long pageStartNanos;
     private long sentNanos;
@@ -316,7 +316,7 @@ private ByteString startKey;
             stream = streams.openStream(
                     sourceId, createRequest(sourceId), next.groups(), new PullListener(current, next.groups()));
         } else if (next != null || !current.canFinish()) {
-isRelisting = true;
+            isRelisting = true;
             earlierStablePositions =
                     canDeclareRowsLost(listUnansweredSources()) ? current.collectStablePositions() : Map.of();
             ShardLearner learner = copier.findLearner(shard);
@@ -326,10 +326,10 @@ isRelisting = true;
             restartPage();
         } else {
             current.finishGroups(context.changeLog());
-isRelisting = false;
-if (resync != null && current.needsRepeatedResync()) {
-resync.requireRepeat();
-}
+            isRelisting = false;
+            if (resync != null && current.needsRepeatedResync()) {
+                resync.requireRepeat();
+            }
             if (joinEpoch != 0) {
                 copier.recordForks(current.listForkedGroupIds());
             }

@@ -1,6 +1,5 @@
 package io.kopra.core.membership.startup;
 
-import io.kopra.core.membership.copy.LostRowsPolicy;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
@@ -10,6 +9,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.RestartException;
+import io.kopra.core.membership.copy.LostRowsPolicy;
 import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.JumpRequest;
@@ -37,7 +37,7 @@ public final class GenerationRequester {
     private final BatchWriter batches;
     private final PeerRecords peerRecords;
     private final StartupCheck check;
-private final boolean acceptsLostRows;
+    private final boolean acceptsLostRows;
     private final Set<Integer> givenUpIds = new HashSet<>();
     private final Set<Integer> emptyIds = new HashSet<>();
     private final Consumer<JumpRequest> ownController;
@@ -46,7 +46,7 @@ private final boolean acceptsLostRows;
     private long token;
 
     private boolean needsRepeatedResync;
-private boolean isRestarting;
+    private boolean isRestarting;
 
     public GenerationRequester(
             Topology topology,
@@ -63,7 +63,7 @@ private boolean isRestarting;
         this.batches = batches;
         this.ownController = ownController;
         token = runId;
-acceptsLostRows = peerRecords.acceptsLostRows();
+        acceptsLostRows = peerRecords.acceptsLostRows();
     }
 
     /** Requires a new generation if {@code next} undoes one. Must precede the saving of that map, so that a restart finds the need. */
@@ -110,7 +110,7 @@ acceptsLostRows = peerRecords.acceptsLostRows();
         topology.getGenerationGate()
                 .setEarlierGrantsEndNanos(check.computeEarlierGrantsEndNanos(topology.getShardMap()));
         topology.setHasSkippedPeers(!check.getAbandonedIds().isEmpty());
-int ownId = topology.getMemberId();
+        int ownId = topology.getMemberId();
         Member member = topology.findMember(ownId);
         List<Integer> skippedIds = member == null ? List.of() : updateSkippedIds(member);
         if (!skippedIds.isEmpty()) {
@@ -135,7 +135,8 @@ int ownId = topology.getMemberId();
                             .setMemberId(ownId)
                             .addAllSkippedMemberIds(skippedIds)
                             .build());
-        } else if (!givenUpIds.isEmpty() || (needsRepeatedResync && member != null && member.getGenerationToken() == token)) {
+        } else if (!givenUpIds.isEmpty()
+                || (needsRepeatedResync && member != null && member.getGenerationToken() == token)) {
             repeatResync();
         } else if (member != null && member.getGenerationToken() == token) {
             peerRecords.saveGenerationNeed(false, false);
@@ -191,7 +192,8 @@ int ownId = topology.getMemberId();
             peerRecords.saveAcceptanceOfLostRows();
             batches.runAfterSync(() -> {
                 throw new RestartException(
-                        "The shard map has committed the forced start, so the resync is repeated: givenUpMemberIds=" + givenUpIds);
+                        "The shard map has committed the forced start, so the resync is repeated: givenUpMemberIds="
+                                + givenUpIds);
             });
         }
     }

@@ -1,6 +1,5 @@
 package io.kopra.core.membership.startup;
 
-import io.kopra.core.proto.PeerRecord;
 import io.kopra.api.proto.Member;
 import io.kopra.core.cluster.DirectSender;
 import io.kopra.core.cluster.Messenger;
@@ -13,6 +12,7 @@ import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.proto.PeerRecord;
 import io.kopra.core.proto.ProgressQuery;
 import io.kopra.core.proto.ProgressReport;
 import io.kopra.core.replica.BatchWriter;
@@ -123,12 +123,11 @@ public final class RollbackGuard {
         requestMapIfOrphaned(frame);
     }
 
-    /** If the executor of a recovery is lost, only starting nodes may have its map, and those send a map only in an answer. */
+    /** Only starting nodes may have the map of another branch, and those send a map only in an answer. */
     private void requestMapIfOrphaned(Frame frame) {
         if (frame.getSenderRunId() == 0
                 && frame.getSenderMemberId() != ShardRecords.NO_MEMBER
-                && AttachedMaps.isFromOtherBranch(frame, topology.getShardMap())
-                && !topology.isMapActive(runtime.getNowNanos())) {
+                && AttachedMaps.isFromOtherBranch(frame, topology.getShardMap())) {
             Handshake.Builder query = Handshake.newBuilder()
                     .setProgressQuery(ProgressQuery.newBuilder().setRunId(getRunId()));
             messenger.sendToAddress(
@@ -148,14 +147,32 @@ public final class RollbackGuard {
                     || ShardRecords.isLossReportIgnored(
                             topology.getShardMap(), nodeRecord, frame.getSenderMemberId(), frame.getShardMapVersion());
             // The sender repeats its report once both have one branch, in which a member id names one node.
-            if (!isEvicted
-                    && !AttachedMaps.isFromOtherBranch(frame, topology.getShardMap())
-                    && (isFromAdmittedRun(frame) || answersOwnQuery(report))) {
+            if (isEvicted || AttachedMaps.isFromOtherBranch(frame, topology.getShardMap())) {
+                return;
+            }
+            if (isFromAdmittedRun(frame) || answersOwnQuery(report)) {
                 reportLoss(loss);
+            } else if (isSuccessor(frame.getSenderMemberId())) {
+                // It drops this node's listings, and is no peer. The process at its address in the map must repeat the
+                // report.
+                sendHandshake(
+                        frame.getSenderMemberId(),
+                        Handshake.newBuilder()
+                                .setProgressQuery(ProgressQuery.newBuilder()
+                                        .setRunId(getRunId())
+                                        .setMemberId(topology.getMemberId())));
             }
         } else if (report.getRecord().getMemberId() == nodeRecord.getMemberId()) {
             answerReport(frame, report);
         }
+    }
+
+    /** Returns whether the member joins a shard in which this node holds the site's votes. */
+    private boolean isSuccessor(int memberId) {
+        int site = topology.getSite();
+        return topology.getShardMap().getShardsList().stream()
+                .anyMatch(shard -> shard.getMemberIds(site) == memberId
+                        && ShardRecords.getSourceId(shard, site) == topology.getMemberId());
     }
 
     /** A skipped member's resync takes no frame of this node, and the map that would give up either side may need its vote. */

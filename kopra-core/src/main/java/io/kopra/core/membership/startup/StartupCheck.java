@@ -1,11 +1,11 @@
 package io.kopra.core.membership.startup;
 
-import io.kopra.core.coordinator.PeerRecords;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.DirectSender;
+import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.SyncWatermark;
 import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.MapConflicts;
@@ -33,7 +33,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a starting node's disk with what its peers have seen of it, and decides when its next incarnation may begin.
@@ -61,6 +60,7 @@ public final class StartupCheck {
     private final long runId;
     private final long startNanos;
     private final PeerReports reports;
+    private final Contradictions contradictions;
     private final FallbackState fallbackState;
 
     /** The members without which this node was forced to start. They may hold a history that it does not. */
@@ -114,6 +114,7 @@ public final class StartupCheck {
         hasUnrecoverableLoss = shardMap.getSitesCount() == 1 && watermarkResult == Runs.WatermarkResult.BEHIND;
         sender = new DirectSender(runtime, nodeRecord.getMemberId());
         reports = new PeerReports(nodeRecord);
+        contradictions = new Contradictions(runtime);
         fallbackState = FallbackStates.loadState(runtime, shardMap);
         runId = Runs.drawToken(runtime);
         startNanos = runtime.getNowNanos();
@@ -190,6 +191,10 @@ public final class StartupCheck {
                     + " Put the latest data back, or run `kopra node force-start`";
         } else if (isFinished) {
             return "It saves its new incarnation";
+        } else if (!listContradictingNames().isEmpty()) {
+            return ("Its disk and those of %s contradict each other, and both sides keep their data. Start the other voters,"
+                            + " or run `kopra node force-start` on the nodes whose data is to be kept")
+                    .formatted(listContradictingNames());
         } else if (isDiskProven || isForced) {
             return "It must reach a majority of each shard's voters, and has no answer from " + silentNames;
         } else if (isAwaitingNewPeers()) {
@@ -324,7 +329,8 @@ public final class StartupCheck {
                                 .setHasNeverRun(nodeRecord.getIncarnation() == 0)
                                 .setAwaitsAnswer(listSilentPeers().stream()
                                         .anyMatch(peer -> peer.getMemberId() == query.getMemberId()))
-                                .setRecord(PeerRecords.getRequiredProgress(Runs.findPeerRecord(nodeRecord, query.getMemberId()))));
+                                .setRecord(PeerRecords.getRequiredProgress(
+                                        Runs.findPeerRecord(nodeRecord, query.getMemberId()))));
             } else if (handshake.hasProgressReport() && !isFinished && !hasConflict) {
                 handleReport(frame, handshake.getProgressReport());
             }
@@ -333,13 +339,24 @@ public final class StartupCheck {
 
     private void handleReport(Frame frame, ProgressReport report) {
         String loss = Runs.findLoss(nodeRecord, lastSequence, report.getRecord(), frame.getSenderAddress());
-        if (loss == null
-                || !ShardRecords.isLossReportIgnored(
-                        shardMap, nodeRecord, frame.getSenderMemberId(), frame.getShardMapVersion())) {
-            reportLossIfAny(loss);
+        if (loss == null) {
             addReport(frame, report);
             passIfComplete();
+        } else if (!ShardRecords.isLossReportIgnored(
+                shardMap, nodeRecord, frame.getSenderMemberId(), frame.getShardMapVersion())) {
+            contradictions.addMember(frame.getSenderMemberId());
+            if (!report.getAwaitsAnswer() || contradictions.formMajorities(storedShards)) {
+                reportLoss(loss);
+            }
         }
+    }
+
+    private List<String> listContradictingNames() {
+        return shardMap.getMembersList().stream()
+                .filter(member -> contradictions.getMemberIds().contains(member.getMemberId())
+                        && !reports.isExempt(member.getMemberId()))
+                .map(Member::getNodeName)
+                .toList();
     }
 
     /** Handles a frame that arrives during the resync, in which the running node has adopted {@code runningShardMap}. */
@@ -412,12 +429,10 @@ public final class StartupCheck {
         }
     }
 
-    private void reportLossIfAny(@Nullable String reason) {
-        if (reason != null) {
-            isFinished = true;
-            stopQueries();
-            runtime.environment().dataLossHandler().accept(reason);
-        }
+    private void reportLoss(String reason) {
+        isFinished = true;
+        stopQueries();
+        runtime.environment().dataLossHandler().accept(reason);
     }
 
     /** Peers that have answered are asked again, since they may have been verified or have a newer map by now. */
@@ -477,6 +492,7 @@ public final class StartupCheck {
         }
         abandonSilentPeersIfForced();
         if (isAwaitingNewPeers()
+                || !listContradictingNames().isEmpty()
                 || !storedShards.stream().allMatch(reports::hasMajorityWithThisNode)
                 || !unprovenShards.stream()
                         .allMatch(shard -> reports.hasAllAnswers(shard) || reports.hasVerifiedMajority(shard))) {

@@ -1,0 +1,78 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.proto.Frame;
+import io.kopra.testkit.simulation.cluster.Machine;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Starting nodes of three sites whose peers have seen states that their disks lack. */
+class ContradictingDisksScenarioTest {
+    private final ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(1, 1, 1));
+    private final MoveScript moves = new MoveScript(script);
+
+    @BeforeEach
+    void createGroup() {
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        moves.setFullSites("a", "b");
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+    }
+
+    @Test
+    void majorityKeepsItsDataIfItContradictsOneDiskThatContradictsIt() {
+        contradictFirstMember();
+        script.getMachine(A).getData().allowLossReport();
+        script.cluster.getMachines().stream().map(Machine::cutPower).toList().forEach(Runnable::run);
+
+        moves.auditCluster();
+        assertThat(List.of(A, B, C)).map(site -> getStatus(site).getMemberId()).containsExactly(4, 2, 3);
+    }
+
+    @Test
+    void bothSidesKeepTheirDataWhileNeitherIsAMajority() {
+        contradictFirstMember();
+        Runnable restartThird = script.getMachine(C).cutPower();
+        List.of(A, B).forEach(site -> script.getMachine(site).cutPower().run());
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(List.of(A, B))
+                .allMatch(site -> getStatus(site).getWaitingReason().contains("contradict each other"));
+        script.getMachine(A).getData().allowLossReport();
+        restartThird.run();
+        moves.auditCluster();
+    }
+
+    /** Member 1 and each other one report a run that the other's disk lacks, as if member 1 were from before a restore of all. */
+    private void contradictFirstMember() {
+        script.addRule(transmission -> {
+            Frame.Builder frame = transmission.getFrame().toBuilder();
+            frame.getNodeMessagesBuilderList().stream()
+                    .filter(message -> message.getHandshake()
+                                    .getProgressReport()
+                                    .getRecord()
+                                    .getIncarnation()
+                            > 0)
+                    .map(message -> message.getHandshakeBuilder()
+                            .getProgressReportBuilder()
+                            .getRecordBuilder())
+                    .filter(record -> record.getMemberId() == 1 || frame.getSenderMemberId() == 1)
+                    .forEach(record -> record.setRunId(2));
+            transmission.replaceFrame(frame.build());
+        });
+    }
+
+    private NodeStatus getStatus(int site) {
+        return Objects.requireNonNull(script.getMachine(site).getStatus());
+    }
+}

@@ -486,9 +486,11 @@ public final class Node implements CallHandler {
         } else if (!Objects.requireNonNull(startupCheck).tryRequireResetTokens()) {
             throw new KopraException(createNotRunningError());
         }
-        if (MapConflicts.haveConflict(own, selected)) {
+        // A node of the other side may become empty, and then sends no frame that would end the report.
+branchMonitor.clearObservations();
+if (MapConflicts.haveConflict(own, selected)) {
             ShardMap next = ProvisionalMaps.supersedeMap(selected, own);
-            branchMonitor.clearObservations();
+            
             if (running != null) {
                 running.adoptShardMap(next);
             } else if (!Objects.requireNonNull(startupCheck).tryAdoptShardMap(next)) {

@@ -1,5 +1,6 @@
 package io.kopra.core.node;
 
+import io.kopra.core.proto.ProgressQuery;
 import com.google.common.collect.Lists;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.PrepareErasureRequest;
@@ -423,6 +424,10 @@ final class RunningNode implements Membership.Host {
     private void receiveHandshake(Frame frame, Handshake handshake) {
         if (frame.getSenderMemberId() == ShardRecords.NO_MEMBER && handshake.hasProgressQuery()) {
             generationRequester.recordEmptyMember(handshake.getProgressQuery().getMemberId());
+        }
+        ProgressQuery query = handshake.getProgressQuery();
+        if (query.getDiscardsRecord() && rollbackGuard.mayDiscardRecord(frame, query)) {
+            discardPeerState(List.of(query.getMemberId()));
         }
         // Another branch may have given the member id to a different node.
         if (handshake.hasAdmissionRequest() && !AttachedMaps.isFromOtherBranch(frame, getShardMap())) {

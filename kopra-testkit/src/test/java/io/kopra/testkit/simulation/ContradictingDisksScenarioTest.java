@@ -3,9 +3,13 @@ package io.kopra.testkit.simulation;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.testkit.simulation.cluster.MachineData;
+import io.kopra.api.proto.MembershipChange;
+import java.util.stream.Stream;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.proto.Frame;
@@ -51,6 +55,26 @@ class ContradictingDisksScenarioTest {
         script.getMachine(A).getData().allowLossReport();
         restartThird.run();
         moves.auditCluster();
+    }
+
+    /** C is a witness, so a recovery from it alone would empty the group. */
+    @Test
+    void restoredMajorityKeepsItsRowsAndContinuesWhenItIsForced() {
+        List<MachineData.Backup> backups = Stream.of(A, B).map(site -> script.getMachine(site).getData().createBackup()).toList();
+        script.commitWrite(A);
+        moves.setFullSites("b", "a");
+        script.commitWrites(C, List.of("led-by-c"), 3);
+        script.runFor(2 * LEASE_NANOS);
+        List.of(A, B).forEach(site -> script.getMachine(site).getData().restoreBackup(backups.get(site), false).run());
+        script.runFor(10 * LEASE_NANOS);
+        assertThat(List.of(A, B)).allMatch(site -> getStatus(site).getWaitingReason().contains("keeps its old data"));
+
+        List.of(A, B).forEach(site -> script.changeMembership(site, MembershipChange.newBuilder().setForceStart(true)));
+
+        moves.auditCluster();
+        assertThat(script.readCount(GROUP_ID, C)).isOne();
+        assertThat(script.readCount("led-by-c", A)).isEqualTo(3);
+        assertThat(List.of(A, B, C)).map(site -> getStatus(site).getMemberId()).containsExactly(1, 2, 3);
     }
 
     /** Member 1 and each other one report a run that the other's disk lacks, as if member 1 were from before a restore of all. */

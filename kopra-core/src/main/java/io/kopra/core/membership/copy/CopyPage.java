@@ -203,6 +203,7 @@ final class CopyPage {
     private boolean isReleased;
     private boolean isResync;
     private boolean hasAllSources;
+private boolean hasAllGroups;
     private boolean keepsLastRows;
     private boolean defersRows;
     /** Present in the pass of a learner. */
@@ -268,8 +269,10 @@ final class CopyPage {
      * replica that {@link #mayHaveLastRows}.
      *
      * @param hasAllSources every source that the resync waits for has listed the page
+     * @param hasAllGroups no source has omitted its unchanged groups
      */
-    void startResync(LostRowsPolicy policy, boolean hasAllSources) {
+    void startResync(LostRowsPolicy policy, boolean hasAllSources, boolean hasAllGroups) {
+this.hasAllGroups = hasAllGroups;
         isResync = true;
         lostRowsPolicy = policy;
         this.hasAllSources = hasAllSources;
@@ -690,11 +693,8 @@ final class CopyPage {
     private boolean holdsLastRows(Group group, Placement placement) {
         Replica replica = group.getReplica();
         long rowsPosition = group.loadedRowsPosition;
-        boolean mayBeNeeded = isResync
-                ? rowsPosition < group.getStablePosition() || lostRowsPolicy != LostRowsPolicy.WAIT
-                : isRecovering(replica);
-        return mayBeNeeded
-                && replica.hasRows()
+        return (isResync || isRecovering(replica))
+&& replica.hasRows()
                 && rowsPosition > 0
                 && IntStream.range(0, listings.size()).noneMatch(index -> {
                     GroupHeader header = group.headers[index];
@@ -706,8 +706,16 @@ final class CopyPage {
 
     /** Once nothing is left to pull: returns false if some group still lacks rows, which only a later listing can show. */
     boolean canFinish() {
-        return groups.values().stream()
+if (isResync && !hasAllGroups && groups.values().stream().anyMatch(this::keepsDemotedRows)) {
+return false;
+}
+return groups.values().stream()
                 .allMatch(group -> group.isFallback || group.isPostponed || !lacksRows(group) || isDeferred(group));
+    }
+
+    private boolean keepsDemotedRows(Group group) {
+        Placement placement = group.findLatestState().getPlacement();
+        return !Placements.isRowSite(placement, topology.getSite()) && holdsLastRows(group, placement);
     }
 
     Set<String> listForkedGroupIds() {

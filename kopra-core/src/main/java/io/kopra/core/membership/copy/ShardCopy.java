@@ -251,7 +251,7 @@ final class ShardCopy {
         CopyPage listedPage =
                 new CopyPage(context, shard, listings, canDeclareRowsLost ? earlierStablePositions : Map.of());
         if (resync != null) {
-            listedPage.startResync(resync.getLostRowsPolicy(), unansweredIds.isEmpty());
+            listedPage.startResync(resync.getLostRowsPolicy(), unansweredIds.isEmpty(), isRelisting);
             if (canDeclareRowsLost) {
                 listedPage.keepLastRows();
             }

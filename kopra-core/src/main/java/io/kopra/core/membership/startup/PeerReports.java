@@ -53,6 +53,11 @@ final class PeerReports {
         return reportsByMemberId.containsKey(memberId);
     }
 
+    /** Returns whether the member has started an incarnation, so that no peer that it had to ask contradicts its disk. */
+    boolean hasPassedCheck(int memberId) {
+        return getReport(memberId).getSenderRunId() != 0 && !emptyIds.contains(memberId);
+    }
+
     boolean isExempt(int memberId) {
         return emptyIds.contains(memberId) || skippedIds.contains(memberId);
     }
@@ -109,8 +114,7 @@ final class PeerReports {
     boolean hasUninterruptedPeers(Shard shard) {
         return streamPeerIds(shard).allMatch(memberId -> {
             long runId = getReport(memberId).getSenderRunId();
-            return runId != 0
-                    && runId == Runs.findPeerRecord(nodeRecord, memberId).getRunId();
+            return runId != 0 && getReport(memberId).getRecord().getIncarnation() > 0 && runId == Runs.findPeerRecord(nodeRecord, memberId).getRunId();
         });
     }
 

@@ -95,6 +95,17 @@ public final class RollbackGuard {
                 && AttachedMaps.isFromOtherBranch(frame, topology.getShardMap());
     }
 
+    /** Returns whether {@code query} is from a run that this node has not admitted, at the member's address. */
+    public boolean mayDiscardRecord(Frame frame, ProgressQuery query) {
+        Member member = topology.findMember(query.getMemberId());
+        long recordedRunId = peerRecords.getRunId(query.getMemberId());
+        return member != null
+                && member.getAddress().equals(frame.getSenderAddress())
+                && !AttachedMaps.isFromOtherBranch(frame, topology.getShardMap())
+                && recordedRunId != 0
+                && recordedRunId != query.getRunId();
+    }
+
     public void handleHandshake(Frame frame, Handshake handshake) {
         if (hasConflictingMemberId(frame)) {
             return;

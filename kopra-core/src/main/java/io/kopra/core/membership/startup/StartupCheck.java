@@ -1,5 +1,8 @@
 package io.kopra.core.membership.startup;
 
+import org.jspecify.annotations.Nullable;
+import io.kopra.core.model.ClusterVersions;
+import java.util.HashSet;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
@@ -66,7 +69,13 @@ public final class StartupCheck {
     /** The members without which this node was forced to start. They may hold a history that it does not. */
     private final Set<Integer> abandonedIds = new TreeSet<>();
 
-    private NodeRecord nodeRecord;
+    /** The members whose report of a loss an operator has overruled. */
+private final Set<Integer> overruledIds = new HashSet<>();
+
+/** A peer's proof that this disk is behind, while the other voters cannot rebuild it. */
+private @Nullable String provenLoss;
+
+private NodeRecord nodeRecord;
     private ShardMap shardMap;
     private Set<Shard> storedShards = Set.of();
 
@@ -191,6 +200,9 @@ public final class StartupCheck {
                     + " Put the latest data back, or run `kopra node force-start`";
         } else if (isFinished) {
             return "It saves its new incarnation";
+        } else if (provenLoss != null) {
+            return provenLoss + ". It keeps its old data, because no intact majority of the other voters answers. Start"
+                    + " those, put its latest data back, or run `kopra node force-start` to go on from all that the disks hold";
         } else if (!listContradictingNames().isEmpty()) {
             return ("Its disk and those of %s contradict each other, and both sides keep their data. Start the other voters,"
                             + " or run `kopra node force-start` on the nodes whose data is to be kept")
@@ -227,6 +239,11 @@ public final class StartupCheck {
     public void forceStart(List<Integer> awaitedIds) {
         hasUnrecoverableLoss = false;
         isForced = true;
+        if (!isDiskProven && !isFinished && runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)) {
+            overruledIds.addAll(contradictions.getMemberIds());
+            provenLoss = null;
+            majorityNanos = Long.MAX_VALUE;
+        }
         if (isDiskProven && !isFinished) {
             skipMembers(listSilentPeerIds());
         } else if (unprovenShards.stream()
@@ -261,7 +278,8 @@ public final class StartupCheck {
         majorityNanos = Math.min(majorityNanos, runtime.getNowNanos());
         if (isForced
                 && runtime.getNowNanos() - majorityNanos >= runtime.intervals().getRetryNanos()) {
-            abandonMembers(listSilentPeerIds());
+            // An overruled member has answered, and may have the latest commits.
+abandonMembers(listSilentPeerIds().stream().filter(id -> !overruledIds.contains(id)).toList());
         }
     }
 
@@ -320,7 +338,10 @@ public final class StartupCheck {
             Handshake handshake = message.getHandshake();
             if (handshake.hasProgressQuery()) {
                 ProgressQuery query = handshake.getProgressQuery();
-                sender.sendReport(
+if (query.getDiscardsRecord() && !isFinished && !hasConflict) {
+discardPeerRecords(List.of(query.getMemberId()));
+}
+sender.sendReport(
                         frame,
                         shardMap,
                         ProgressReport.newBuilder()
@@ -342,19 +363,37 @@ public final class StartupCheck {
         if (loss == null) {
             addReport(frame, report);
             passIfComplete();
-        } else if (!ShardRecords.isLossReportIgnored(
+        } else if (!overruledIds.contains(frame.getSenderMemberId()) && !ShardRecords.isLossReportIgnored(
                 shardMap, nodeRecord, frame.getSenderMemberId(), frame.getShardMapVersion())) {
             contradictions.addMember(frame.getSenderMemberId());
             if (!report.getAwaitsAnswer() || contradictions.formMajorities(storedShards)) {
-                reportLoss(loss);
+                provenLoss = loss;
+                passIfComplete();
             }
         }
+    }
+
+    /**
+     * A disk with an intact watermark is from a snapshot of memory, and may have voted since. A resync does not list a joining
+     * member, whose copy of the lost history would later fork the shard.
+     */
+    private boolean mustSetDataAside() {
+        return isDiskProven
+|| storedShards.stream().flatMapToInt(ShardRecords::streamJoinerIds).anyMatch(contradictions.getMemberIds()::contains)
+|| !runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)
+                || storedShards.stream()
+                        .filter(shard -> ShardRecords.getSourceId(shard, nodeRecord.getSite()) == getMemberId())
+                        .allMatch(shard -> ShardRecords.countIntactSources(
+                                        shard,
+                                        id -> reports.hasPassedCheck(id)
+                                                || contradictions.getMemberIds().contains(id))
+                                >= ShardRecords.getMajority(shard));
     }
 
     private List<String> listContradictingNames() {
         return shardMap.getMembersList().stream()
                 .filter(member -> contradictions.getMemberIds().contains(member.getMemberId())
-                        && !reports.isExempt(member.getMemberId()))
+                        && !reports.isExempt(member.getMemberId()) && !overruledIds.contains(member.getMemberId()))
                 .map(Member::getNodeName)
                 .toList();
     }
@@ -449,7 +488,8 @@ public final class StartupCheck {
             ProgressQuery.Builder query = ProgressQuery.newBuilder()
                     .setRunId(runId)
                     .setMemberId(getMemberId())
-                    .setReceiverMemberId(peer.getMemberId());
+                    .setReceiverMemberId(peer.getMemberId())
+.setDiscardsRecord(overruledIds.contains(peer.getMemberId()) && !reports.hasReport(peer.getMemberId()));
             sender.sendHandshake(
                     peer.getAddress(), shardMap, Handshake.newBuilder().setProgressQuery(query));
         }
@@ -487,7 +527,10 @@ public final class StartupCheck {
     }
 
     private void passIfComplete() {
-        if (isFinished || hasUnrecoverableLoss || hasOtherAddress()) {
+        if (!isFinished && provenLoss != null && mustSetDataAside()) {
+            reportLoss(provenLoss);
+        }
+        if (isFinished || provenLoss != null || hasUnrecoverableLoss || hasOtherAddress()) {
             return;
         }
         abandonSilentPeersIfForced();

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.fault;
 
+import java.util.stream.Collectors;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
@@ -72,10 +73,37 @@ public final class Operator {
     private void repairCluster(ShardMap shardMap) {
         if (cluster.getMachines().stream().noneMatch(Operator::reportsConflict)) {
             conflictCount = 0;
-            recoverShards(shardMap);
+if (!tryForceOldDisks(shardMap)) {
+recoverShards(shardMap);
+}
         } else if (++conflictCount > CONFLICT_POLL_COUNT) {
             selectMap(shardMap);
         }
+    }
+
+    /** Forces the nodes that keep an old disk because one of their shards has no majority without such disks. */
+    private boolean tryForceOldDisks(ShardMap shardMap) {
+        List<Member> oldMembers = shardMap.getMembersList().stream()
+                .filter(member -> hasData(member) && getStatus(member).getWaitingReason().contains("keeps its old data"))
+                .toList();
+        Set<Integer> unusableIds = shardMap.getMembersList().stream()
+                .filter(member -> oldMembers.contains(member) || !hasData(member))
+                .map(Member::getMemberId)
+                .collect(Collectors.toSet());
+        List<Integer> shards = ShardRecords.listShardsLosingMajority(shardMap, unusableIds);
+        List<Machine> forced = oldMembers.stream()
+                .filter(member -> shards.stream()
+                        .anyMatch(shard -> ShardRecords.getSourceId(shardMap.getShards(shard), member.getSite())
+                                == member.getMemberId()))
+                .map(cluster::getMachine)
+                .toList();
+        for (Machine machine : forced) {
+            cluster.getObserver().onNotice("The operator forces the start of the old disk of " + machine);
+            cluster.getMachines().forEach(other -> other.getData().allowEviction());
+            machine.changeMembership(
+                    MembershipChange.newBuilder().setForceStart(true).build(), _ -> {});
+        }
+        return !forced.isEmpty();
     }
 
     private void selectMap(ShardMap shardMap) {

@@ -487,10 +487,10 @@ public final class Node implements CallHandler {
             throw new KopraException(createNotRunningError());
         }
         // A node of the other side may become empty, and then sends no frame that would end the report.
-branchMonitor.clearObservations();
-if (MapConflicts.haveConflict(own, selected)) {
+        branchMonitor.clearObservations();
+        if (MapConflicts.haveConflict(own, selected)) {
             ShardMap next = ProvisionalMaps.supersedeMap(selected, own);
-            
+
             if (running != null) {
                 running.adoptShardMap(next);
             } else if (!Objects.requireNonNull(startupCheck).tryAdoptShardMap(next)) {

@@ -1,6 +1,5 @@
 package io.kopra.core.node;
 
-import io.kopra.core.proto.ProgressQuery;
 import com.google.common.collect.Lists;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.PrepareErasureRequest;
@@ -31,6 +30,7 @@ import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.proto.ProgressQuery;
 import io.kopra.core.proto.Route;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.GroupMessenger;

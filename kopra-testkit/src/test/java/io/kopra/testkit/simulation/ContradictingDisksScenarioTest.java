@@ -7,15 +7,15 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kopra.testkit.simulation.cluster.MachineData;
 import io.kopra.api.proto.MembershipChange;
-import java.util.stream.Stream;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.proto.Frame;
 import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -60,16 +60,25 @@ class ContradictingDisksScenarioTest {
     /** C is a witness, so a recovery from it alone would empty the group. */
     @Test
     void restoredMajorityKeepsItsRowsAndContinuesWhenItIsForced() {
-        List<MachineData.Backup> backups = Stream.of(A, B).map(site -> script.getMachine(site).getData().createBackup()).toList();
+        List<MachineData.Backup> backups = Stream.of(A, B)
+                .map(site -> script.getMachine(site).getData().createBackup())
+                .toList();
         script.commitWrite(A);
         moves.setFullSites("b", "a");
         script.commitWrites(C, List.of("led-by-c"), 3);
         script.runFor(2 * LEASE_NANOS);
-        List.of(A, B).forEach(site -> script.getMachine(site).getData().restoreBackup(backups.get(site), false).run());
+        List.of(A, B)
+                .forEach(site -> script.getMachine(site)
+                        .getData()
+                        .restoreBackup(backups.get(site), false)
+                        .run());
         script.runFor(10 * LEASE_NANOS);
-        assertThat(List.of(A, B)).allMatch(site -> getStatus(site).getWaitingReason().contains("keeps its old data"));
+        assertThat(List.of(A, B))
+                .allMatch(site -> getStatus(site).getWaitingReason().contains("keeps its old data"));
 
-        List.of(A, B).forEach(site -> script.changeMembership(site, MembershipChange.newBuilder().setForceStart(true)));
+        List.of(A, B)
+                .forEach(site -> script.changeMembership(
+                        site, MembershipChange.newBuilder().setForceStart(true)));
 
         moves.auditCluster();
         assertThat(script.readCount(GROUP_ID, C)).isOne();

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 class ExemptLossScenarioTest {
     /** The witness C detects the rollback of both full sites. */
     @Test
-    @KnownBug(name = "recover_ignores_set_aside_disks", failure = "the history that must survive")
     void recoveryKeepsTheRowsOfTwoRestoredDisks() {
         LossScript losses = LossScript.startCluster(1, 1, 1);
         ScriptedCluster script = losses.script();

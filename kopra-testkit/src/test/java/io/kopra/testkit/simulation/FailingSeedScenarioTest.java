@@ -16,7 +16,6 @@ import io.kopra.api.proto.ReplicaLimit;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.core.model.ShardRecords;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.workload.Ledger;
@@ -28,7 +27,6 @@ import org.junit.jupiter.api.Test;
 class FailingSeedScenarioTest {
     /** Seed 52012986. */
     @Test
-    @KnownBug(name = "forced_start_forks_shard_map", failure = "of kopra/shard-map is on no disk")
     void mapChangeThatAForcedNodeHasVotedForSurvivesTheReturnOfTheSkippedNode() {
         LossScript losses = LossScript.startCluster(1, 1, 1);
         ScriptedCluster script = losses.script();
@@ -59,7 +57,6 @@ class FailingSeedScenarioTest {
 
     /** Seed 53058513. The witness B knows a stable position that only the skipped C has as rows. */
     @Test
-    @KnownBug(name = "forced_node_serves_old_reset_token", failure = "has token 0 at position")
     void snapshotReadOfAForcedNodesOlderRowsHasANewResetToken() {
         LossScript losses = LossScript.startCluster(1, 1, 1);
         ScriptedCluster script = losses.script();
@@ -101,7 +98,6 @@ class FailingSeedScenarioTest {
 
     /** Seed 53038197. Two of five disks are lost during a cutover of the system shard, whose joiner then decides the next map. */
     @Test
-    @KnownBug(name = "recovery_and_fallback_fork_shard_map", failure = "reports a conflict although no map was lost")
     void recoveryDuringTheFallbackOfTheSystemShardLeavesOneMap() {
         LossScript losses = LossScript.startCluster(1, 1, 1, 1, 1);
         ScriptedCluster script = losses.script();
@@ -139,7 +135,6 @@ class FailingSeedScenarioTest {
 
     /** Seed 53023754. The joiner has seen the voters' lost incarnations in an earlier cutover, which the operator cancelled. */
     @Test
-    @KnownBug(name = "former_voter_ignores_joiners_report", failure = "is_recovering: true")
     void joinEndsAlthoughItsJoinerHasSeenALostIncarnationOfTheFormerVoter() {
         LossScript losses = LossScript.startCluster(2, 2, 2);
         ScriptedCluster script = losses.script();
@@ -169,7 +164,6 @@ class FailingSeedScenarioTest {
 
     /** Seed 53064279. Only a starting node has the confirmed map, and the two other voters of its shard are empty. */
     @Test
-    @KnownBug(name = "starting_nodes_map_is_never_fetched", failure = "does not run with the latest map")
     void restoredVotersFetchTheConfirmedMapOfAStartingNode() {
         LossScript losses = LossScript.startCluster(2, 2, 2);
         ScriptedCluster script = losses.script();

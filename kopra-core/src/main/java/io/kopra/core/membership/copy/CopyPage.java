@@ -203,7 +203,7 @@ final class CopyPage {
     private boolean isReleased;
     private boolean isResync;
     private boolean hasAllSources;
-private boolean hasAllGroups;
+    private boolean hasAllGroups;
     private boolean keepsLastRows;
     private boolean defersRows;
     /** Present in the pass of a learner. */
@@ -272,7 +272,7 @@ private boolean hasAllGroups;
      * @param hasAllGroups no source has omitted its unchanged groups
      */
     void startResync(LostRowsPolicy policy, boolean hasAllSources, boolean hasAllGroups) {
-this.hasAllGroups = hasAllGroups;
+        this.hasAllGroups = hasAllGroups;
         isResync = true;
         lostRowsPolicy = policy;
         this.hasAllSources = hasAllSources;
@@ -694,7 +694,7 @@ this.hasAllGroups = hasAllGroups;
         Replica replica = group.getReplica();
         long rowsPosition = group.loadedRowsPosition;
         return (isResync || isRecovering(replica))
-&& replica.hasRows()
+                && replica.hasRows()
                 && rowsPosition > 0
                 && IntStream.range(0, listings.size()).noneMatch(index -> {
                     GroupHeader header = group.headers[index];
@@ -706,10 +706,10 @@ this.hasAllGroups = hasAllGroups;
 
     /** Once nothing is left to pull: returns false if some group still lacks rows, which only a later listing can show. */
     boolean canFinish() {
-if (isResync && !hasAllGroups && groups.values().stream().anyMatch(this::keepsDemotedRows)) {
-return false;
-}
-return groups.values().stream()
+        if (isResync && !hasAllGroups && groups.values().stream().anyMatch(this::keepsDemotedRows)) {
+            return false;
+        }
+        return groups.values().stream()
                 .allMatch(group -> group.isFallback || group.isPostponed || !lacksRows(group) || isDeferred(group));
     }
 

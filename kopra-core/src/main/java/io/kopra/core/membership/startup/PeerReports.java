@@ -114,7 +114,9 @@ final class PeerReports {
     boolean hasUninterruptedPeers(Shard shard) {
         return streamPeerIds(shard).allMatch(memberId -> {
             long runId = getReport(memberId).getSenderRunId();
-            return runId != 0 && getReport(memberId).getRecord().getIncarnation() > 0 && runId == Runs.findPeerRecord(nodeRecord, memberId).getRunId();
+            return runId != 0
+                    && getReport(memberId).getRecord().getIncarnation() > 0
+                    && runId == Runs.findPeerRecord(nodeRecord, memberId).getRunId();
         });
     }
 

@@ -1,8 +1,5 @@
 package io.kopra.core.membership.startup;
 
-import org.jspecify.annotations.Nullable;
-import io.kopra.core.model.ClusterVersions;
-import java.util.HashSet;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
@@ -10,6 +7,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.DirectSender;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.SyncWatermark;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.ShardRecords;
@@ -29,6 +27,7 @@ import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.AttachedMaps;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +35,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a starting node's disk with what its peers have seen of it, and decides when its next incarnation may begin.
@@ -70,12 +70,12 @@ public final class StartupCheck {
     private final Set<Integer> abandonedIds = new TreeSet<>();
 
     /** The members whose report of a loss an operator has overruled. */
-private final Set<Integer> overruledIds = new HashSet<>();
+    private final Set<Integer> overruledIds = new HashSet<>();
 
-/** A peer's proof that this disk is behind, while the other voters cannot rebuild it. */
-private @Nullable String provenLoss;
+    /** A peer's proof that this disk is behind, while the other voters cannot rebuild it. */
+    private @Nullable String provenLoss;
 
-private NodeRecord nodeRecord;
+    private NodeRecord nodeRecord;
     private ShardMap shardMap;
     private Set<Shard> storedShards = Set.of();
 
@@ -279,7 +279,9 @@ private NodeRecord nodeRecord;
         if (isForced
                 && runtime.getNowNanos() - majorityNanos >= runtime.intervals().getRetryNanos()) {
             // An overruled member has answered, and may have the latest commits.
-abandonMembers(listSilentPeerIds().stream().filter(id -> !overruledIds.contains(id)).toList());
+            abandonMembers(listSilentPeerIds().stream()
+                    .filter(id -> !overruledIds.contains(id))
+                    .toList());
         }
     }
 
@@ -338,10 +340,10 @@ abandonMembers(listSilentPeerIds().stream().filter(id -> !overruledIds.contains(
             Handshake handshake = message.getHandshake();
             if (handshake.hasProgressQuery()) {
                 ProgressQuery query = handshake.getProgressQuery();
-if (query.getDiscardsRecord() && !isFinished && !hasConflict) {
-discardPeerRecords(List.of(query.getMemberId()));
-}
-sender.sendReport(
+                if (query.getDiscardsRecord() && !isFinished && !hasConflict) {
+                    discardPeerRecords(List.of(query.getMemberId()));
+                }
+                sender.sendReport(
                         frame,
                         shardMap,
                         ProgressReport.newBuilder()
@@ -363,8 +365,9 @@ sender.sendReport(
         if (loss == null) {
             addReport(frame, report);
             passIfComplete();
-        } else if (!overruledIds.contains(frame.getSenderMemberId()) && !ShardRecords.isLossReportIgnored(
-                shardMap, nodeRecord, frame.getSenderMemberId(), frame.getShardMapVersion())) {
+        } else if (!overruledIds.contains(frame.getSenderMemberId())
+                && !ShardRecords.isLossReportIgnored(
+                        shardMap, nodeRecord, frame.getSenderMemberId(), frame.getShardMapVersion())) {
             contradictions.addMember(frame.getSenderMemberId());
             if (!report.getAwaitsAnswer() || contradictions.formMajorities(storedShards)) {
                 provenLoss = loss;
@@ -379,8 +382,10 @@ sender.sendReport(
      */
     private boolean mustSetDataAside() {
         return isDiskProven
-|| storedShards.stream().flatMapToInt(ShardRecords::streamJoinerIds).anyMatch(contradictions.getMemberIds()::contains)
-|| !runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)
+                || storedShards.stream()
+                        .flatMapToInt(ShardRecords::streamJoinerIds)
+                        .anyMatch(contradictions.getMemberIds()::contains)
+                || !runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)
                 || storedShards.stream()
                         .filter(shard -> ShardRecords.getSourceId(shard, nodeRecord.getSite()) == getMemberId())
                         .allMatch(shard -> ShardRecords.countIntactSources(
@@ -393,7 +398,8 @@ sender.sendReport(
     private List<String> listContradictingNames() {
         return shardMap.getMembersList().stream()
                 .filter(member -> contradictions.getMemberIds().contains(member.getMemberId())
-                        && !reports.isExempt(member.getMemberId()) && !overruledIds.contains(member.getMemberId()))
+                        && !reports.isExempt(member.getMemberId())
+                        && !overruledIds.contains(member.getMemberId()))
                 .map(Member::getNodeName)
                 .toList();
     }
@@ -489,7 +495,8 @@ sender.sendReport(
                     .setRunId(runId)
                     .setMemberId(getMemberId())
                     .setReceiverMemberId(peer.getMemberId())
-.setDiscardsRecord(overruledIds.contains(peer.getMemberId()) && !reports.hasReport(peer.getMemberId()));
+                    .setDiscardsRecord(
+                            overruledIds.contains(peer.getMemberId()) && !reports.hasReport(peer.getMemberId()));
             sender.sendHandshake(
                     peer.getAddress(), shardMap, Handshake.newBuilder().setProgressQuery(query));
         }

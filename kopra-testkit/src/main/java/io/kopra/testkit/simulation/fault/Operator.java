@@ -1,6 +1,5 @@
 package io.kopra.testkit.simulation.fault;
 
-import java.util.stream.Collectors;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
@@ -18,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Runs the {@code kopra node} commands {@code select-map}, {@code recover} and {@code force-start} when they are needed, under their preconditions. */
 public final class Operator {
@@ -73,9 +73,9 @@ public final class Operator {
     private void repairCluster(ShardMap shardMap) {
         if (cluster.getMachines().stream().noneMatch(Operator::reportsConflict)) {
             conflictCount = 0;
-if (!tryForceOldDisks(shardMap)) {
-recoverShards(shardMap);
-}
+            if (!tryForceOldDisks(shardMap)) {
+                recoverShards(shardMap);
+            }
         } else if (++conflictCount > CONFLICT_POLL_COUNT) {
             selectMap(shardMap);
         }
@@ -84,7 +84,8 @@ recoverShards(shardMap);
     /** Forces the nodes that keep an old disk because one of their shards has no majority without such disks. */
     private boolean tryForceOldDisks(ShardMap shardMap) {
         List<Member> oldMembers = shardMap.getMembersList().stream()
-                .filter(member -> hasData(member) && getStatus(member).getWaitingReason().contains("keeps its old data"))
+                .filter(member ->
+                        hasData(member) && getStatus(member).getWaitingReason().contains("keeps its old data"))
                 .toList();
         Set<Integer> unusableIds = shardMap.getMembersList().stream()
                 .filter(member -> oldMembers.contains(member) || !hasData(member))

@@ -156,8 +156,7 @@ final class RunningNode implements Membership.Host {
                 messenger,
                 batches,
                 nodeRecord,
-                peerRecords,
-                abandonedIds,
+                peerRecords, check,
                 membership::handleRestart,
                 membership::getFallbackState);
         generationRequester = new GenerationRequester(

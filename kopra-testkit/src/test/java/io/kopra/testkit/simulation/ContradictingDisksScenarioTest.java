@@ -76,9 +76,10 @@ class ContradictingDisksScenarioTest {
         assertThat(List.of(A, B))
                 .allMatch(site -> getStatus(site).getWaitingReason().contains("keeps its old data"));
 
-        List.of(A, B)
-                .forEach(site -> script.changeMembership(
-                        site, MembershipChange.newBuilder().setForceStart(true)));
+        for (int site : List.of(A, B)) {
+            assertThat(script.changeMembership(site, MembershipChange.newBuilder().setForceStart(true))).isNull();
+            script.runFor(3 * LEASE_NANOS);
+        }
 
         moves.auditCluster();
         assertThat(script.readCount(GROUP_ID, C)).isOne();

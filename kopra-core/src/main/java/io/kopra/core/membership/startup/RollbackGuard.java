@@ -47,6 +47,7 @@ public final class RollbackGuard {
     private final PeerRecords peerRecords;
     private final DirectSender sender;
     private final Set<Integer> abandonedIds;
+private final boolean hasOverruledLoss;
     private final IntConsumer onRestart;
     private final Supplier<FallbackState> fallbackState;
     private final Map<Integer, Challenge> challengesByMemberId = new HashMap<>();
@@ -61,8 +62,7 @@ public final class RollbackGuard {
             Messenger messenger,
             BatchWriter batches,
             NodeRecord nodeRecord,
-            PeerRecords peerRecords,
-            Set<Integer> abandonedIds,
+            PeerRecords peerRecords, StartupCheck check,
             IntConsumer onRestart,
             Supplier<FallbackState> fallbackState) {
         this.runtime = runtime;
@@ -71,7 +71,8 @@ public final class RollbackGuard {
         this.batches = batches;
         this.nodeRecord = nodeRecord;
         this.peerRecords = peerRecords;
-        this.abandonedIds = abandonedIds;
+        abandonedIds = check.getAbandonedIds();
+hasOverruledLoss = check.hasOverruledLoss();
         this.onRestart = onRestart;
         this.fallbackState = fallbackState;
         sender = new DirectSender(runtime, nodeRecord.getMemberId());
@@ -286,6 +287,7 @@ public final class RollbackGuard {
                 .setRecord(PeerRecords.getRequiredProgress(peerRecords.getRecord(memberId)))
                 .setNonce(challenge == null ? 0 : challenge.nonce())
                 .setSenderRunId(getRunId())
+.setHasOldDisk(hasOverruledLoss && !topology.isDiskVerified())
                 .setIsDiskVerified(topology.isDiskVerified());
     }
 

@@ -260,6 +260,10 @@ public final class StartupCheck {
         return !isFinished;
     }
 
+    boolean hasOverruledLoss() {
+        return !overruledIds.isEmpty();
+    }
+
     /** Returns a view that grows if the resync is forced too. */
     public Set<Integer> getAbandonedIds() {
         return Collections.unmodifiableSet(abandonedIds);

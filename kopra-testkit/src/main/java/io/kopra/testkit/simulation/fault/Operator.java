@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.fault;
 
+import java.util.HashSet;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
@@ -26,7 +27,8 @@ public final class Operator {
     private static final int CONFLICT_POLL_COUNT = 5;
 
     private final SimulatedCluster cluster;
-    private int conflictCount;
+    private final Set<Machine> forcedOldMachines = new HashSet<>();
+private int conflictCount;
 
     public Operator(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -83,12 +85,13 @@ public final class Operator {
 
     /** Forces the nodes that keep an old disk because one of their shards has no majority without such disks. */
     private boolean tryForceOldDisks(ShardMap shardMap) {
-        List<Member> oldMembers = shardMap.getMembersList().stream()
+        forcedOldMachines.removeIf(machine -> Objects.requireNonNull(machine.getStatus()).getState() != NodeState.STARTING);
+List<Member> oldMembers = shardMap.getMembersList().stream()
                 .filter(member ->
                         hasData(member) && getStatus(member).getWaitingReason().contains("keeps its old data"))
                 .toList();
         Set<Integer> unusableIds = shardMap.getMembersList().stream()
-                .filter(member -> oldMembers.contains(member) || !hasData(member))
+                .filter(member -> oldMembers.contains(member) || !hasData(member) || forcedOldMachines.contains(cluster.getMachine(member)))
                 .map(Member::getMemberId)
                 .collect(Collectors.toSet());
         List<Integer> shards = ShardRecords.listShardsLosingMajority(shardMap, unusableIds);
@@ -104,7 +107,8 @@ public final class Operator {
             machine.changeMembership(
                     MembershipChange.newBuilder().setForceStart(true).build(), _ -> {});
         }
-        return !forced.isEmpty();
+        forcedOldMachines.addAll(forced);
+return !forced.isEmpty();
     }
 
     private void selectMap(ShardMap shardMap) {

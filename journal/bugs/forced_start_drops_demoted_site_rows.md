@@ -6,10 +6,10 @@
 
 **Cause.** `CopyPage.holdsLastRows` applied only in a recovery.
 
-**Fix.** It applies in a resync too. The node keeps rows that no source exceeds and no full site equals. After the map has committed the forced start, it installs them and promotes its site, as in a recovery.
+**Fix.** It applies in a resync too. The node keeps rows that no source exceeds and no full site equals. After the map has committed the forced start, a full site that starts too pulls them. If none does within ten lease durations, the node installs them and promotes its site, as in a recovery.
 Forced nodes decide independently, so each site uses a position of its own for that state. Two placements then never share a history id, and the longer log replaces the other.
 
-**Rejected.** Waiting until a full site has pulled the rows. A full site that is running does not decide, so the wait might never end.
+**Rejected.** Always waiting for a full site: one that is running does not decide. Never waiting was built first: both nodes then installed the rows at once, at two positions.
 
 **Cost.** The group has one more full replica until its leader demotes that site again.
 

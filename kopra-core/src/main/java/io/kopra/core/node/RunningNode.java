@@ -156,7 +156,8 @@ final class RunningNode implements Membership.Host {
                 messenger,
                 batches,
                 nodeRecord,
-                peerRecords, check,
+                peerRecords,
+                check,
                 membership::handleRestart,
                 membership::getFallbackState);
         generationRequester = new GenerationRequester(

@@ -77,7 +77,9 @@ class ContradictingDisksScenarioTest {
                 .allMatch(site -> getStatus(site).getWaitingReason().contains("keeps its old data"));
 
         for (int site : List.of(A, B)) {
-            assertThat(script.changeMembership(site, MembershipChange.newBuilder().setForceStart(true))).isNull();
+            assertThat(script.changeMembership(
+                            site, MembershipChange.newBuilder().setForceStart(true)))
+                    .isNull();
             script.runFor(3 * LEASE_NANOS);
         }
 

@@ -50,7 +50,7 @@ class DiskLossScenarioTest {
         (isWiped ? data.wipeDisks() : data.restoreBackup(backup, false)).run();
 
         script.runFor(5 * LEASE_NANOS);
-        assertThat(getStatus(C).getState()).isEqualTo(NodeState.EMPTY);
+        assertThat(getStatus(C).getState()).isEqualTo(isWiped ? NodeState.EMPTY : NodeState.STARTING);
         for (int site : List.of(C, D, E)) {
             assertThat(script.submit(site, script.createWrite(GROUP_ID))
                             .awaitResponse()

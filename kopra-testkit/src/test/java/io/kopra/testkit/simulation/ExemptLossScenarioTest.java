@@ -14,6 +14,29 @@ import org.junit.jupiter.api.Test;
 
 /** Runs the checks without their exemptions for the disks that known issues lose. */
 class ExemptLossScenarioTest {
+    @Test
+    @KnownBug(name = "forced_start_discards_logged_entries", failure = "is on no disk and in no saved copy")
+    void forcedStartSavesAnEntryThatIsOnlyInTheTailOfARestoredDisk() {
+        LossScript losses = LossScript.startCluster(1, 1, 1);
+        ScriptedCluster script = losses.script();
+        script.cluster.setCountsAllDisks(true);
+        ForkedCluster forked = new ForkedCluster(script);
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B));
+        script.runFor(LEASE_NANOS);
+        Runnable deliverVotes = script.dropMessages(sent -> sent.receiverSite() == A || sent.senderSite() == A);
+        ScriptedCluster.PendingResponse write = script.execute(A, script.createWrite(GROUP_ID));
+        script.runFor(LEASE_NANOS / 10);
+        Runnable restoreFullSites = losses.backUpDisks(script.cluster.getMachines(List.of(A, B)));
+        deliverVotes.run();
+        script.awaitSuccesses(List.of(write));
+        forked.commitPlacement(GROUP_ID, B, List.of(B, A));
+        script.runFor(LEASE_NANOS);
+
+        restoreFullSites.run();
+
+        losses.repairAndAuditCluster();
+    }
+
     /** The witness C detects the rollback of both full sites. */
     @Test
     void recoveryKeepsTheRowsOfTwoRestoredDisks() {

@@ -205,6 +205,7 @@ final class CopyPage {
     private boolean hasAllSources;
     private boolean hasAllGroups;
     private boolean keepsLastRows;
+    private boolean mayAwaitRowSites;
     private boolean defersRows;
     /** Present in the pass of a learner. */
     private @Nullable ListingCursors passCursors;
@@ -280,8 +281,9 @@ final class CopyPage {
     }
 
     /** Lets this resync apply its {@link LostRowsPolicy} to a group of which no replica has stable rows. */
-    void keepLastRows() {
+    void keepLastRows(boolean mayAwaitRowSites) {
         keepsLastRows = true;
+        this.mayAwaitRowSites = mayAwaitRowSites;
     }
 
     /** Copies only the logs, and leaves the rows to a backfill. */
@@ -435,7 +437,7 @@ final class CopyPage {
                 group.isLost = false;
             } else if (keepsLastRows && lacksRows(group) && group.findRows(group.getStablePosition()) == NO_SOURCE) {
                 group.isPostponed = group.isLost && getPolicy(group) == LostRowsPolicy.POSTPONE;
-                group.isFallback = group.isLost && getPolicy(group) == LostRowsPolicy.GIVE_UP;
+                group.isFallback = group.isLost && getPolicy(group) == LostRowsPolicy.GIVE_UP && !awaitsRowSite(group);
                 if (!group.isFallback) {
                     continue;
                 }
@@ -481,6 +483,18 @@ final class CopyPage {
             }
         }
         return pulled.isEmpty() ? null : new Pull(listings.get(chosenIndex).source(), pulled);
+    }
+
+    /** Returns whether this demoted site leaves the decision to a full site that starts too, and will pull its rows. */
+    private boolean awaitsRowSite(Group group) {
+        Placement placement = group.findLatestState().getPlacement();
+        return mayAwaitRowSites
+                && keepsDemotedRows(group)
+                && listings.stream()
+                        .anyMatch(listing -> listing.isVoter()
+                                && !listing.page().getIsDiskVerified()
+                                && Placements.isRowSite(
+                                        placement, listing.source().getSite()));
     }
 
     /** The map that commits a forced start needs the system group, whose row only repeats what the members have saved. */

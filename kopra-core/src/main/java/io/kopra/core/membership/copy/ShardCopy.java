@@ -42,6 +42,9 @@ final class ShardCopy {
     /** A retained former voter may be down for good. It may also be starting, or storing its headers. */
     private static final int RETAINED_TIMEOUT_LEASES = 5;
 
+    /** A full site whose history is not verified may have finished its resync, and need this node for its generation. */
+    private static final int ROW_SITE_TIMEOUT_LEASES = 10;
+
     private final NodeRuntime runtime;
     private final Topology topology;
     private final CopyContext context;
@@ -68,6 +71,7 @@ final class ShardCopy {
 
     private ByteString startKey;
     private long requestId;
+    private long firstListingNanos;
     private long pageStartNanos;
     private long sentNanos;
     private long maxLeaseNanos;
@@ -140,6 +144,7 @@ final class ShardCopy {
         completeSites = 0;
         pullCount = 0;
         pageStartNanos = runtime.getNowNanos();
+        firstListingNanos = isRelisting ? firstListingNanos : pageStartNanos;
         requestListings();
         comparePageIfListed(false);
     }
@@ -253,7 +258,8 @@ final class ShardCopy {
         if (resync != null) {
             listedPage.startResync(resync.getLostRowsPolicy(), unansweredIds.isEmpty(), isRelisting);
             if (canDeclareRowsLost) {
-                listedPage.keepLastRows();
+                listedPage.keepLastRows(runtime.getNowNanos() - firstListingNanos
+                        < ROW_SITE_TIMEOUT_LEASES * runtime.intervals().leaseNanos());
             }
         } else if (recoveryEpoch == 0) {
             listedPage.deferRows();

@@ -55,7 +55,9 @@ final class PeerReports {
 
     /** Returns whether the member has started an incarnation, so that no peer that it had to ask contradicts its disk. */
     boolean hasPassedCheck(int memberId) {
-        return getReport(memberId).getSenderRunId() != 0 && !getReport(memberId).getHasOldDisk() && !emptyIds.contains(memberId);
+        return getReport(memberId).getSenderRunId() != 0
+                && !getReport(memberId).getHasOldDisk()
+                && !emptyIds.contains(memberId);
     }
 
     boolean isExempt(int memberId) {

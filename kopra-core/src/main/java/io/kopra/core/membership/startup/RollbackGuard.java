@@ -47,7 +47,7 @@ public final class RollbackGuard {
     private final PeerRecords peerRecords;
     private final DirectSender sender;
     private final Set<Integer> abandonedIds;
-private final boolean hasOverruledLoss;
+    private final boolean hasOverruledLoss;
     private final IntConsumer onRestart;
     private final Supplier<FallbackState> fallbackState;
     private final Map<Integer, Challenge> challengesByMemberId = new HashMap<>();
@@ -62,7 +62,8 @@ private final boolean hasOverruledLoss;
             Messenger messenger,
             BatchWriter batches,
             NodeRecord nodeRecord,
-            PeerRecords peerRecords, StartupCheck check,
+            PeerRecords peerRecords,
+            StartupCheck check,
             IntConsumer onRestart,
             Supplier<FallbackState> fallbackState) {
         this.runtime = runtime;
@@ -72,7 +73,7 @@ private final boolean hasOverruledLoss;
         this.nodeRecord = nodeRecord;
         this.peerRecords = peerRecords;
         abandonedIds = check.getAbandonedIds();
-hasOverruledLoss = check.hasOverruledLoss();
+        hasOverruledLoss = check.hasOverruledLoss();
         this.onRestart = onRestart;
         this.fallbackState = fallbackState;
         sender = new DirectSender(runtime, nodeRecord.getMemberId());
@@ -287,7 +288,7 @@ hasOverruledLoss = check.hasOverruledLoss();
                 .setRecord(PeerRecords.getRequiredProgress(peerRecords.getRecord(memberId)))
                 .setNonce(challenge == null ? 0 : challenge.nonce())
                 .setSenderRunId(getRunId())
-.setHasOldDisk(hasOverruledLoss && !topology.isDiskVerified())
+                .setHasOldDisk(hasOverruledLoss && !topology.isDiskVerified())
                 .setIsDiskVerified(topology.isDiskVerified());
     }
 

@@ -1,6 +1,5 @@
 package io.kopra.testkit.simulation.fault;
 
-import java.util.HashSet;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
@@ -15,6 +14,7 @@ import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.SimulatedCluster;
 import io.kopra.testkit.simulation.cluster.Violation;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -28,7 +28,7 @@ public final class Operator {
 
     private final SimulatedCluster cluster;
     private final Set<Machine> forcedOldMachines = new HashSet<>();
-private int conflictCount;
+    private int conflictCount;
 
     public Operator(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -85,13 +85,16 @@ private int conflictCount;
 
     /** Forces the nodes that keep an old disk because one of their shards has no majority without such disks. */
     private boolean tryForceOldDisks(ShardMap shardMap) {
-        forcedOldMachines.removeIf(machine -> Objects.requireNonNull(machine.getStatus()).getState() != NodeState.STARTING);
-List<Member> oldMembers = shardMap.getMembersList().stream()
+        forcedOldMachines.removeIf(
+                machine -> Objects.requireNonNull(machine.getStatus()).getState() != NodeState.STARTING);
+        List<Member> oldMembers = shardMap.getMembersList().stream()
                 .filter(member ->
                         hasData(member) && getStatus(member).getWaitingReason().contains("keeps its old data"))
                 .toList();
         Set<Integer> unusableIds = shardMap.getMembersList().stream()
-                .filter(member -> oldMembers.contains(member) || !hasData(member) || forcedOldMachines.contains(cluster.getMachine(member)))
+                .filter(member -> oldMembers.contains(member)
+                        || !hasData(member)
+                        || forcedOldMachines.contains(cluster.getMachine(member)))
                 .map(Member::getMemberId)
                 .collect(Collectors.toSet());
         List<Integer> shards = ShardRecords.listShardsLosingMajority(shardMap, unusableIds);
@@ -108,7 +111,7 @@ List<Member> oldMembers = shardMap.getMembersList().stream()
                     MembershipChange.newBuilder().setForceStart(true).build(), _ -> {});
         }
         forcedOldMachines.addAll(forced);
-return !forced.isEmpty();
+        return !forced.isEmpty();
     }
 
     private void selectMap(ShardMap shardMap) {

@@ -146,8 +146,12 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(Timing timing, List<Integer> nodeCounts, long maxBufferedBytes, int shardCount) {
+        this(timing, new ClusterSettings.Topology(nodeCounts, 0, shardCount), maxBufferedBytes);
+    }
+
+    ScriptedCluster(Timing timing, ClusterSettings.Topology topology, long maxBufferedBytes) {
         ClusterSettings settings = new ClusterSettings(
-                new ClusterSettings.Topology(nodeCounts, 0, shardCount),
+                topology,
                 timing,
                 new Capacity(1_000, maxBufferedBytes, 64 << 10, 64 << 10),
                 ReadPolicy.ADAPTIVE,

@@ -1,0 +1,198 @@
+package io.kopra.core.transaction;
+
+import static io.kopra.core.transaction.TestCalls.createCall;
+import static io.kopra.core.transaction.TestCalls.createCommit;
+import static io.kopra.core.transaction.TestCalls.createNamedCall;
+import static io.kopra.core.transaction.TestCalls.createPut;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.ConditionalWriteBuilder;
+import io.kopra.api.Counters;
+import io.kopra.api.Key;
+import io.kopra.api.ProcedureRefusedException;
+import io.kopra.api.TimerChanges;
+import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ExportGroup;
+import io.kopra.api.proto.GroupChunk;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.TimerChange;
+import io.kopra.api.proto.Writes;
+import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.Call;
+import io.kopra.core.proto.MessageSequence;
+import io.kopra.core.proto.ResultErasure;
+import io.kopra.junit.KnownBug;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** The open bugs that one group's log shows. */
+class KnownTransactionBugsTest {
+    private static final String SECRET = "private value";
+    private static final Key SECRET_KEY = Key.fromText("secret");
+
+    /** Its procedure returns the secret row, or quotes it in an exception if the argument is not empty. */
+    private final TestGroup group = new TestGroup((transaction, argument) -> {
+        ByteString value = Objects.requireNonNull(transaction.getValue(SECRET_KEY));
+        if (!argument.isEmpty()) {
+            throw new IllegalStateException("The row has " + value.toStringUtf8());
+        }
+        transaction.putValue(Key.fromText("other"), ByteString.EMPTY);
+        return value;
+    });
+
+    @Test
+    @KnownBug(name = "late_refusal_is_not_final", failure = "the code of the pending resend")
+    void finalRefusalOfTheFirstCopyDecidesItsResend() {
+        CommitRequest.Builder commit = createCommit()
+                .setConditionalWrite(new ConditionalWriteBuilder()
+                        .requireAbsent(SECRET_KEY)
+                        .addLong(Key.fromText("count"), 1)
+                        .build());
+        commitCall(createCall(createPut("secret", SECRET)));
+        assertThat(group.submitCall(createCall(commit)).getError().getCode()).isEqualTo(ErrorCode.CONDITION_FAILED);
+        deleteSecretRow();
+
+        Response response = group.submitCall(createCall(commit.setIsResend(true)));
+
+        assertThat(response.getError().getCode())
+                .as("the code of the pending resend")
+                .isEqualTo(ErrorCode.CONDITION_FAILED);
+    }
+
+    @Test
+    @KnownBug(name = "results_keep_deleted_rows", failure = "the transaction records after eight days")
+    void deletedValueLeavesTheResultOfANamedIdWithinSevenDays() {
+        commitCall(createCall(createPut("secret", SECRET)));
+        assertThat(commitCall(createNamedCall("named", TestCalls.createProcedureCommit("")))
+                        .getResult()
+                        .toStringUtf8())
+                .isEqualTo(SECRET);
+        deleteSecretRow();
+
+        group.wallMillis += Duration.ofDays(8).toMillis();
+        commitCall(createCall(createPut("other", "").setTransactionId(TestCalls.createId(group.wallMillis))));
+
+        assertThat(listStoredValues(RowSpace.TRANSACTION_IDS))
+                .as("the transaction records after eight days")
+                .noneMatch(value -> value.contains(SECRET));
+    }
+
+    @Test
+    @KnownBug(name = "restore_hides_sent_scheduled_mail", failure = "the timers after the restore")
+    void timerThatHasFiredWithoutItsCallIsRestoredAsSuspended() {
+        TimerChange schedule = TimerChanges.createSchedule(
+                Key.fromText("timer"), Instant.ofEpochMilli(10), TestCalls.createMessage("", List.of()));
+        commitCall(createCall(createCommit().setWrites(Writes.newBuilder().addTimerChanges(schedule))));
+        Call.Builder firing = Call.newBuilder().setIsPrivileged(true);
+        firing.getRequestBuilder().setGroupId(TestCalls.GROUP_ID);
+        firing.getTimerFiringBuilder().setConfirmedMillis(10);
+        assertThat(Counters.decodeCounter(commitCall(firing.build()).getResult()))
+                .isOne();
+        GroupChunk backup = group.exportChunk(ExportGroup.getDefaultInstance());
+
+        assertThat(group.restoreBackup(group.createBackup().addAllTimerRows(backup.getTimerRowsList()))
+                        .hasError())
+                .isFalse();
+
+        assertThat(group.executeQuery(Query.newBuilder().setScanTimers(Scan.getDefaultInstance()))
+                        .getRowsList())
+                .map(row -> TimerChanges.parseTimer(row.getValue()).getIsSuspended())
+                .as("the timers after the restore")
+                .containsExactly(true);
+    }
+
+    @Test
+    @KnownBug(name = "erasure_keeps_value_in_dead_letter_error", failure = "the dead letters after the erasure")
+    void requestedErasureRemovesADeletedValueFromTheErrorOfADeadLetter() {
+        commitCall(createCall(createPut("secret", SECRET)));
+        commitCall(createDelivery("refuse", 1).build());
+        assertThat(group.state.getDeadLetterCount()).isOne();
+        deleteSecretRow();
+
+        ResultErasure step = ResultErasure.getDefaultInstance();
+        do {
+            Response response = commitCall(createCall(createCommit()).toBuilder()
+                    .setResultErasure(step)
+                    .build());
+            step = StoredMessages.parseMessage(ResultErasure.parser(), response.getResult());
+        } while (!step.getStartKey().isEmpty());
+
+        assertThat(listStoredValues(RowSpace.DEAD_LETTERS))
+                .as("the dead letters after the erasure")
+                .noneMatch(value -> value.contains(SECRET));
+    }
+
+    @Test
+    @KnownBug(
+            name = "message_becomes_dead_letter_after_temporary_failure",
+            failure = "the dead letters after one attempt")
+    void retryableRefusalMakesNoDeadLetterAtTheFirstAttempt() {
+        TestGroup receiver = new TestGroup((_, _) -> {
+            throw ProcedureRefusedException.createRetryable("OVER_QUOTA", "The quota is full");
+        });
+
+        receiver.submitCall(createDelivery("", 1).build());
+
+        assertThat(receiver.state.getDeadLetterCount())
+                .as("the dead letters after one attempt")
+                .isZero();
+    }
+
+    @Test
+    @KnownBug(name = "delivery_marks_grow_without_limit", failure = "the marks of one sender")
+    void receiverKeepsBoundedMarksForOneSender() {
+        TestGroup receiver = new TestGroup();
+        int generationCount = 1_000;
+        MessageSequence predecessor = null;
+
+        for (int generation = 1; generation <= generationCount; generation++) {
+            Call.Builder call = createDelivery("", generation);
+            call.getDeliveryBuilder().getSequenceBuilder().setShardGeneration(generation);
+            if (predecessor != null) {
+                call.getDeliveryBuilder().setPredecessor(predecessor);
+            }
+            assertThat(receiver.submitCall(call.build()).hasError()).isFalse();
+            predecessor = call.getDelivery().getSequence();
+            receiver.wallMillis += Duration.ofDays(1).toMillis();
+        }
+
+        assertThat(receiver.listStoredRows(RowSpace.HIGH_WATER_MARKS).size())
+                .as("the marks of one sender")
+                .isLessThan(generationCount);
+    }
+
+    private void deleteSecretRow() {
+        CommitRequest.Builder commit = createCommit();
+        commit.getWritesBuilder().addMutationsBuilder().setDelete(SECRET_KEY.bytes());
+        commitCall(createCall(commit));
+    }
+
+    private Response commitCall(Call call) {
+        Response response = group.submitCall(call);
+        assertThat(response.hasError()).as("%s", response).isFalse();
+        return response;
+    }
+
+    private List<String> listStoredValues(RowSpace space) {
+        return group.listStoredRows(space).stream()
+                .map(row -> row.getValue().toStringUtf8())
+                .toList();
+    }
+
+    private static Call.Builder createDelivery(String argument, long senderPosition) {
+        Call.Builder call = createCall(createCommit()).toBuilder();
+        call.getDeliveryBuilder()
+                .setSenderGroupId("sender")
+                .setMessage(TestCalls.createDeliveredMessage(argument))
+                .getSequenceBuilder()
+                .setPosition(senderPosition);
+        return call;
+    }
+}

@@ -6,8 +6,10 @@
 
 **Cause.** `AccountTransfer` discarded the result of the originals' deletion.
 
-**Fix.** It keeps only the copies whose originals its own commit has deleted. If that commit has an unknown outcome, all copies stay.
+**Fix.** A MOVE succeeds only if its own commit has deleted each original. Otherwise it answers NO, and names the cause.
 
-**Cost.** One more commit for the session that loses.
+**Failed attempt.** The loser first deleted its copies too, which [lost mail](move_undo_deletes_last_copy.md).
 
-**Test.** `AclTest.moveOfAMessageThatAnotherSessionHasMovedLeavesNoCopy`.
+**Not covered.** The loser's copy stays, so the message is still in two accounts.
+
+**Test.** `AclTest.moveOfAMessageThatAnotherSessionHasMovedFails`.

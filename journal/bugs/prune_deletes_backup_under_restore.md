@@ -6,8 +6,10 @@
 
 **Cause.** A restore left no trace in the repository, and `prune` ignored `is_restoring`.
 
-**Fix.** A restore holds a lease in the repository, of the kind that `create` has, numbered by the backup's id. It deletes the lease when it finishes, or when no repeat could succeed. `prune` keeps each backup with a lease, however old.
+**Fix.** A restore holds a lease in the repository, of the kind that `create` has, numbered by the backup's id and by what it restores. It deletes the lease when it finishes, or when no repeat could succeed. `prune` keeps each backup with a lease, however old.
 `delete` refuses while the lease is being renewed, and otherwise removes it, so an abandoned restore has an exit. `prune` also deletes nothing while the cluster is restoring, which covers a restore that may only read the repository.
+
+**Failed attempt.** One lease for each backup. A tester found `unrelated_restore_removes_lease`: the restore of a mistyped group removed the lease of another, stopped one.
 
 **Rejected.** The backup's id in the shard map. It is a new format, and covers neither `--group` nor a restore into another cluster. An expiry for the lease: no time is right for a stopped restore of 60 TB.
 

@@ -8,7 +8,7 @@ Also `upgrade_deletes_indirectly_referenced_values`, and the restore's part of `
 
 **Cause.** The first count searched the rows for embedded references with a cursor, and deleted what it had not found. A search cannot be complete: rows move, and a reference may be in a chunk, a message, a key, another group, or compressed.
 
-**Fix.** The search is gone. The first count of rows from 0.5.0 or earlier retains every value that no row has as its whole value, and deletes none. `kopra group release-values`, which is a delete of `StreamedValue.RETENTION_KEYS`,
+**Fix.** Nothing depends on the search any more, [except a leader of 0.6.0](rolling_upgrade_deletes_embedded_value.md). The first count of rows from 0.5.0 or earlier retains every value that no row has as its whole value, and deletes none. `kopra group release-values`, which is a delete of `StreamedValue.RETENTION_KEYS`,
 removes the retention rows and starts an ordinary count, in one entry of constant size.
 
 Two rules keep that from retaining what is known to be deleted:

@@ -77,12 +77,23 @@ class AclTest extends ServerFixture {
     }
 
     @Test
-    void moveOfAMessageThatAnotherSessionHasMovedLeavesNoCopy() throws IOException {
+    void moveOfAMessageThatAnotherSessionHasMovedFails() throws IOException {
         selectSharedFolder(ALL_RIGHTS);
         alice.requireOk("SELECT Team");
         interceptor.runBefore(matchCall(AccountCall::hasExpungeMessages), () -> alice.requireOk("MOVE 1 INBOX"));
-        assertThat(bob.requireOk("MOVE 1 INBOX")).doesNotContain("COPYUID");
-        assertMessageCounts(0, 0);
+        assertThat(bob.runImap("MOVE 1 INBOX"))
+                .contains("t NO", "Another session has moved or expunged 1")
+                .doesNotContain("COPYUID");
+    }
+
+    @Test
+    void moveKeepsTheCopyOfAnOriginalThatAnotherSessionHasExpunged() throws IOException {
+        selectSharedFolder(ALL_RIGHTS);
+        alice.requireOk("SELECT Team");
+        alice.requireOk("STORE 1 +FLAGS (\\Deleted)");
+        interceptor.runBefore(matchCall(AccountCall::hasExpungeMessages), () -> alice.requireOk("EXPUNGE"));
+        assertThat(bob.runImap("MOVE 1 INBOX")).contains("t NO");
+        assertMessageCounts(0, 1);
     }
 
     @ParameterizedTest

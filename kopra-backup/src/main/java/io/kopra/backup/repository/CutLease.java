@@ -23,7 +23,7 @@ public final class CutLease implements AutoCloseable {
     public static final Duration TIMEOUT = Duration.ofSeconds(16);
 
     private static final int RENEWALS_PER_TIMEOUT = 8;
-    private static final String LEASES = "leases";
+    static final String LEASES = "leases";
     private static final ByteString RELEASED = ByteString.copyFromUtf8("released");
 
     private final Repository repository;

@@ -53,12 +53,15 @@ class RetentionPolicyTest {
             throw new BackupException("UNAVAILABLE", "injected");
         };
 
-        assertThat(leases.callWithLease(backupId, _ -> {}, listDeletedIds)).isEmpty();
+        assertThat(leases.callWithLease(backupId, List.of("group"), _ -> {}, listDeletedIds))
+                .isEmpty();
         assertThat(listDeletedIds.get()).containsExactly(backupId);
-        assertThatThrownBy(() -> leases.callWithLease(backupId, _ -> {}, failingRestore))
+        assertThatThrownBy(() -> leases.callWithLease(backupId, List.of("group"), _ -> {}, failingRestore))
                 .hasMessage("injected");
+        assertThat(leases.callWithLease(backupId, List.of("other group"), _ -> {}, listDeletedIds))
+                .isEmpty();
         assertThat(listDeletedIds.get()).isEmpty();
-        leases.removeStoppedLease(backupId, _ -> {});
+        leases.removeStoppedLeases(backupId, _ -> {});
         assertThat(listDeletedIds.get()).containsExactly(backupId);
     }
 

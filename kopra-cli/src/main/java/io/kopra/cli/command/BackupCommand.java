@@ -223,7 +223,7 @@ public final class BackupCommand {
         @Override
         public CommandResult runCommand(Terminal terminal) {
             try (Repository repository = options.openRepository()) {
-                new RestoreLeases(repository).removeStoppedLease(backupId, terminal::printProgress);
+                new RestoreLeases(repository).removeStoppedLeases(backupId, terminal::printProgress);
                 return describeDeletion(
                         new BackupDeleter(repository).deleteBackup(backupId),
                         Map.of("backup_id", backupId),

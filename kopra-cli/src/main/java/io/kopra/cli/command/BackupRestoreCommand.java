@@ -115,8 +115,8 @@ final class BackupRestoreCommand implements KopraCommand {
                     "Restoring %s. If this run stops, keep its options and continue it with --resume %016x"
                             .formatted(describeBackup(backup), runId));
             if (groupId == null) {
-                BackupRestorer.ClusterResult result =
-                        protectBackup(repository, backup, terminal, () -> restorer.restoreCluster(runId, otherGroups));
+                BackupRestorer.ClusterResult result = protectBackup(
+                        repository, backup, clusterId, terminal, () -> restorer.restoreCluster(runId, otherGroups));
                 return createResult(
                         backup,
                         runId,
@@ -127,8 +127,8 @@ final class BackupRestoreCommand implements KopraCommand {
             }
             String target = Objects.requireNonNullElse(targetGroupId, groupId);
             String source = groupId;
-            long position =
-                    protectBackup(repository, backup, terminal, () -> restorer.restoreGroup(runId, source, target));
+            long position = protectBackup(
+                    repository, backup, clusterId, terminal, () -> restorer.restoreGroup(runId, source, target));
             boolean hasTimers =
                     client.listTimers(target, KeyRanges.ALL_KEYS, options.connection.getTimeout()).timers().stream()
                             .anyMatch(Timer::getIsSuspended);
@@ -149,11 +149,15 @@ final class BackupRestoreCommand implements KopraCommand {
         }
     }
 
-    private <T> T protectBackup(Repository repository, Backup backup, Terminal terminal, Supplier<T> restore) {
+    private <T> T protectBackup(
+            Repository repository, Backup backup, String clusterId, Terminal terminal, Supplier<T> restore) {
+        List<String> scope = groupId == null
+                ? List.of(clusterId)
+                : List.of(clusterId, groupId, Objects.requireNonNullElse(targetGroupId, groupId));
         return options.file != null
                 ? restore.get()
                 : new RestoreLeases(repository)
-                        .callWithLease(backup.getManifest().getBackupId(), terminal::printProgress, restore);
+                        .callWithLease(backup.getManifest().getBackupId(), scope, terminal::printProgress, restore);
     }
 
     /** Takes no earlier backup in place of an unknown one, which is the right one if the cluster's disks were rolled back. */

@@ -124,7 +124,8 @@ final class EntryBuilder {
                 ValueIndexBuilder.checkForValues(this);
             }
             if (state.getValueIndexPhaseValue() == ValueIndexPhase.VALUES_ABSENT_VALUE
-                    && !ValueTracker.introducesValue(mutation)) {
+                    && !ValueTracker.introducesValue(mutation)
+                    && !ValueTracker.coversRetainedValues(mutation, this)) {
                 effects.addMutation(RowSpace.getUserSpace(context.state()), mutation);
                 return;
             }

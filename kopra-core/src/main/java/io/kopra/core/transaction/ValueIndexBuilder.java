@@ -1,5 +1,7 @@
 package io.kopra.core.transaction;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.protobuf.ByteString;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Limits;
@@ -115,7 +117,16 @@ public final class ValueIndexBuilder {
                         cursor, isBelowUploads ? UploadKeys.ALL_KEYS.getStart() : ByteString.EMPTY))
                 .build();
         QueryResult page = new RowSpaceReader(userSpace, entry.getContext().rows()).scanRows(scan);
+        long readChunkCount = 0;
         for (Row row : page.getRowsList()) {
+            if (readChunkCount * StreamedValue.CHUNK_BYTES >= MAX_SWEPT_BYTES) {
+                state.setValueIndexCursor(row.getKey());
+                index.writeChanges();
+                return;
+            }
+            if (state.getRetainsEmbeddedValues() && !StreamedValue.isReference(row.getValue())) {
+                readChunkCount += retainEmbeddedValues(row.getValue());
+            }
             if (StreamedValue.isReference(row.getValue()) && index.putReference(row.getKey(), row.getValue())) {
                 TransactionId uploadId =
                         StreamedValue.decodeReference(row.getValue()).uploadId();
@@ -135,6 +146,29 @@ public final class ValueIndexBuilder {
                     .setValueIndexCursor(UploadKeys.CHUNK_KEYS.getStart());
         }
         index.writeChanges();
+    }
+
+    /**
+     * Retains the stored values whose references are inside {@code rowValue}, and returns their count. The sweep of this release
+     * would retain them anyway, but a leader of 0.6.0 may continue from the cursor, and deletes what has no retention row.
+     */
+    private int retainEmbeddedValues(ByteString rowValue) {
+        String bytes = rowValue.toString(ISO_8859_1);
+        String prefix = StreamedValue.KEY_PREFIX.bytes().toString(ISO_8859_1);
+        int retainedCount = 0;
+        for (int offset = bytes.indexOf(prefix); offset >= 0; offset = bytes.indexOf(prefix, offset + 1)) {
+            int idOffset = offset + prefix.length();
+            if (idOffset + TransactionId.SIZE_BYTES > rowValue.size()) {
+                break;
+            }
+            TransactionId uploadId =
+                    new TransactionId(rowValue.substring(idOffset, idOffset + TransactionId.SIZE_BYTES));
+            if (!uploads.isRetained(uploadId) && !uploads.hasMarker(uploadId) && uploads.hasChunks(uploadId)) {
+                uploads.retainChunks(uploadId);
+                retainedCount++;
+            }
+        }
+        return retainedCount;
     }
 
     private void sweepChunks() {

@@ -63,7 +63,7 @@ final class ValueTracker {
 
     static boolean needsNoReads(Writes writes, EvaluationContext context) {
         for (int index = 0; index < writes.getMutationsCount(); index++) {
-            if (introducesValue(writes.getMutations(index))) {
+            if (introducesValue(writes.getMutations(index)) || mayCoverRetainedValues(writes.getMutations(index))) {
                 return false;
             }
         }
@@ -74,6 +74,23 @@ final class ValueTracker {
     static boolean introducesValue(Mutation mutation) {
         Row row = mutation.getPut();
         return StreamedValue.isReference(row.getValue()) || UploadKeys.isReserved(row.getKey()) || isRelease(mutation);
+    }
+
+    /**
+     * Returns whether {@code mutation} would delete retained chunks, which release 0.6.0 has left in groups that are in {@code
+     * VALUES_ABSENT}. It retained only those to which a row refers, so a delete from the group's first key needs no check.
+     */
+    static boolean coversRetainedValues(Mutation mutation, EntryBuilder entry) {
+        return mayCoverRetainedValues(mutation)
+                && new UploadRows(RowSpace.getUserSpace(entry.getContext().state()), entry)
+                                .findFirstRow(StreamedValue.RETENTION_KEYS)
+                        != null;
+    }
+
+    private static boolean mayCoverRetainedValues(Mutation mutation) {
+        KeyRange range = mutation.getDeleteRange();
+        return !range.getStart().isEmpty()
+                && !KeyRanges.isEmptyRange(KeyRanges.intersectRanges(range, UploadKeys.ALL_KEYS));
     }
 
     private static boolean isRelease(Mutation mutation) {

@@ -200,6 +200,38 @@ class StreamedValuesTest {
         assertThat(listStoredIds()).containsExactly(referencedValue.uploadId());
     }
 
+    /** A leader of release 0.6.0 may run the sweep, and deletes each value without a retention row. */
+    @Test
+    void retainsAnEmbeddedValueBeforeTheSweep() {
+        StreamedValue value = createValue();
+        convertToFormat6(List.of(
+                createChunkPut(value), Mutations.createPut(encodeText("a"), CHUNK.concat(value.encodeReference()))));
+
+        while (group.state.getValueIndexPhase() != ValueIndexPhase.VALUES_SWEEPING) {
+            runIndexStep();
+        }
+
+        assertThat(new RowSpaceReader(RowSpace.getUserSpace(group.state), group)
+                        .getValue(
+                                UploadKeys.createRetentionKey(value.uploadId()).bytes()))
+                .isEqualTo(ByteString.EMPTY);
+    }
+
+    @Test
+    void openRangeDeleteKeepsAValueThatTheFirstCountOfFormat7HasRetained() {
+        StreamedValue value = createValue();
+        convertToFormat6(List.of(createChunkPut(value)));
+        finishIndex();
+        group.state = group.state.toBuilder()
+                .setValueIndexPhase(ValueIndexPhase.VALUES_ABSENT)
+                .build();
+
+        assertSuccess(commitMutations(
+                Mutations.createDeleteRange(KeyRanges.createRange(encodeText("trash"), ByteString.EMPTY))));
+
+        assertThat(listStoredIds()).containsExactly(value.uploadId());
+    }
+
     @Test
     void restoreOfACountedGroupRetainsNoValue() {
         StreamedValue value = uploadValue();

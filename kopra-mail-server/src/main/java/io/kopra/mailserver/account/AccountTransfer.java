@@ -69,7 +69,7 @@ public record AccountTransfer(
         }
     }
 
-    /** Returns the changes whose originals it has deleted. Another session has removed the others, so their copies are undone. */
+    /** Throws if another session has removed an original. That session may rely on the copy, which therefore stays. */
     private List<MessageChange> deleteOriginals(List<MessageChange> changes) {
         Set<Long> deletedUids = new HashSet<>();
         Predicate<MessageChange> isMoved =
@@ -88,8 +88,13 @@ public record AccountTransfer(
             }
             throw exception;
         }
-        deleteCopies(changes.stream().filter(isMoved.negate()).toList());
-        return changes.stream().filter(isMoved).toList();
+        if (deletedUids.size() < changes.size()) {
+            throw new KopraException(
+                    ErrorCode.UNAVAILABLE,
+                    "Another session has moved or expunged %d of the messages meanwhile; the target folder has their copies too"
+                            .formatted(changes.size() - deletedUids.size()));
+        }
+        return changes;
     }
 
     private MessageChange copyMessage(MessageContents.LoadedMessage original) {
@@ -105,8 +110,18 @@ public record AccountTransfer(
         }
     }
 
+    /** Keeps a copy whose original is gone, since it may be the only one. */
     private void deleteCopies(List<MessageChange> changes) {
-        target.messages().deleteCopies(targetFolder, collectUids(changes, MessageChange::getAfter));
+        Set<Long> remainingUids = new HashSet<>();
+        for (UidInterval interval : collectUids(changes, MessageChange::getBefore)) {
+            source.messages()
+                    .iterateMessages(sourceFolder.getId(), interval)
+                    .forEach(original -> remainingUids.add(original.getUid()));
+        }
+        List<MessageChange> undoneChanges = changes.stream()
+                .filter(change -> remainingUids.contains(change.getBefore().getUid()))
+                .toList();
+        target.messages().deleteCopies(targetFolder, collectUids(undoneChanges, MessageChange::getAfter));
     }
 
     private static List<UidInterval> collectUids(

@@ -22,6 +22,8 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.ValueIndexPhase;
 import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import java.time.Duration;
@@ -31,6 +33,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class UploadScenarioTest {
+    /** Of a group that was backed up before its sweep. Without a phase, it would be of release 0.5.0, and retain its chunks. */
+    private static final ByteString COUNTING_STATE = GroupState.newBuilder()
+            .setValueIndexPhase(ValueIndexPhase.VALUES_COUNTING)
+            .build()
+            .toByteString();
+
     private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(10);
 
     private final ScriptedCluster script = ScriptedCluster.startWithGroup(
@@ -95,6 +103,7 @@ class UploadScenarioTest {
                 .addRows(Mutations.createRow(key.bytes(), value.encodeReference()))
                 .addRows(Mutations.createRow(createChunkKey(value.uploadId()).bytes(), ByteString.EMPTY))
                 .addRows(Mutations.createRow(orphanKey.bytes(), ByteString.EMPTY))
+                .setStoredState(COUNTING_STATE)
                 .setIsLast(true);
         long id = script.testbed.registry().allocateId();
 
@@ -113,6 +122,7 @@ class UploadScenarioTest {
             Key orphanKey = createChunkKey(ActionRegistry.encodeTransactionId(1, index));
             RestoreChunk.Builder chunk = RestoreChunk.newBuilder()
                     .addRows(Mutations.createRow(orphanKey.bytes(), content))
+                    .setStoredState(COUNTING_STATE)
                     .setChunkIndex(index)
                     .setIsLast(index == orphanCount - 1);
             long id = script.testbed.registry().allocateId();

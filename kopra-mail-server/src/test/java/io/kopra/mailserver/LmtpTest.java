@@ -168,6 +168,14 @@ class LmtpTest extends ServerFixture {
     }
 
     @Test
+    void keepsTheMediaTypeOfAMessageWhoseSubtypeExceedsARow() throws IOException {
+        String message = "Content-Type: text/" + "x".repeat(70_000) + "\r\n" + createMessage("a");
+        assertThat(deliverMessage(server, message)).startsWith("250");
+        assertThat(selectInbox(server, ALICE).requireOk("FETCH 1 BODYSTRUCTURE"))
+                .contains("(\"TEXT\" \"XXX");
+    }
+
+    @Test
     void storesAMessageWhoseMimeFieldsExceedARow() throws IOException {
         String message = "Content-Type: application/pdf; name=" + "x".repeat(900_000) + "\r\n" + createMessage("a");
         assertThat(deliverMessage(server, message)).startsWith("250");

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The progress of a rolling upgrade.
  *
- * @param targetVersion the highest version that all builds with one above {@code clusterVersion} support, or else {@code
- *     clusterVersion}
+ * @param targetVersion the highest version that some node's build supports, and at least {@code clusterVersion}
  * @param outdatedNodes those that have answered, and whose build lacks {@code targetVersion}
  * @param unreachableNodes those whose build is unknown
  */
@@ -38,9 +37,7 @@ public record UpgradeStatus(
                 .reduce(ClusterVersions.getVersion(view.shardMap()), Math::max);
         int targetVersion = members.stream()
                 .mapToInt(member -> view.getStatus(member).getHighestClusterVersion())
-                .filter(highestVersion -> highestVersion > clusterVersion)
-                .min()
-                .orElse(clusterVersion);
+                .reduce(clusterVersion, Math::max);
         List<NodeBuild> nodes =
                 members.stream().map(member -> describeBuild(view, member)).toList();
         return new UpgradeStatus(

@@ -1,6 +1,7 @@
 package io.kopra.mailserver.james;
 
 import com.github.fge.lambdas.Throwing;
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableBiMap;
 import io.kopra.mailserver.account.MessageContents;
@@ -40,6 +41,7 @@ import org.apache.james.mailbox.model.ThreadId;
 import org.apache.james.mailbox.model.UidValidity;
 import org.apache.james.mailbox.store.mail.model.MailboxMessage;
 import org.apache.james.mailbox.store.mail.model.Property;
+import org.apache.james.mailbox.store.mail.model.StandardNames;
 import org.apache.james.mailbox.store.mail.model.impl.Properties;
 import org.apache.james.mailbox.store.mail.model.impl.SimpleMailboxMessage;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,9 @@ public final class Conversions {
     private static final CharMatcher ATOM_CHARS = CharMatcher.inRange('!', '~').and(CharMatcher.noneOf("(){%*\"\\]"));
 
     private static final int MAX_PROPERTY_BYTES = 64 << 10;
+
+    /** RFC 6838 allows 127. */
+    private static final int MAX_MEDIA_TYPE_CHARS = 1 << 10;
 
     private Conversions() {}
 
@@ -190,12 +195,15 @@ public final class Conversions {
         // The properties share a row with the header. Without a bound, no retry could store the message.
         int remainingBytes = MAX_PROPERTY_BYTES;
         for (Property property : message.getProperties().toProperties()) {
+            // A structure needs its type and subtype, so those are shortened instead of omitted.
+            boolean isMediaType = property.getNamespace().equals(StandardNames.MIME_MIME_TYPE_SPACE);
+            String value = Objects.requireNonNullElse(property.getValue(), "");
             MimeProperty encoded = MimeProperty.newBuilder()
                     .setNamespace(property.getNamespace())
                     .setName(property.getLocalName())
-                    .setValue(Objects.requireNonNullElse(property.getValue(), ""))
+                    .setValue(isMediaType ? Ascii.truncate(value, MAX_MEDIA_TYPE_CHARS, "") : value)
                     .build();
-            if (encoded.getSerializedSize() <= remainingBytes) {
+            if (isMediaType || encoded.getSerializedSize() <= remainingBytes) {
                 remainingBytes -= encoded.getSerializedSize();
                 append.getHeadBuilder().addProperties(encoded);
             }

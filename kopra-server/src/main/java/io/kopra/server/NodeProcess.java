@@ -10,8 +10,10 @@ import io.kopra.server.scheduling.BackgroundScheduler;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
 import java.security.Security;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a node as the only job of its JVM. */
 public final class NodeProcess {
@@ -33,11 +35,22 @@ public final class NodeProcess {
      */
     public static void run(NodeConfig config, SiblingProcesses siblings) throws IOException, InterruptedException {
         LogFormatter.installHandler(config.nodeName());
-        configureLibraries();
-        Installation.preloadJdkFiles();
-        NodeServer server = NodeServer.start(config);
+        AtomicReference<NodeServer> startedServer = new AtomicReference<>();
+        Thread shutdownHook = new Thread(() -> stopProcess(startedServer.get(), siblings), "kopra-shutdown");
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+        NodeServer server;
+        try {
+            configureLibraries();
+            Installation.preloadJdkFiles();
+            server = NodeServer.start(config);
+            startedServer.set(server);
+        } finally {
+            if (startedServer.get() == null) {
+                // The hook would replace the exit status of the failure with 0.
+                Runtime.getRuntime().removeShutdownHook(shutdownHook);
+            }
+        }
         Thread.setDefaultUncaughtExceptionHandler(NodeProcess::handleUncaughtException);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(server, siblings), "kopra-shutdown"));
         BackgroundScheduler.startThread(
                 () -> server.findInstance().map(NodeInstance::readLoad).orElse(BackgroundScheduler.NodeLoad.NONE));
         LOGGER.info("The node has started: pid=" + ProcessHandle.current().pid());
@@ -79,10 +92,13 @@ public final class NodeProcess {
         }
     }
 
-    private static void stopProcess(NodeServer server, SiblingProcesses siblings) {
+    /** {@code server} is null during the start, which may end at any point, as in a crash. */
+    private static void stopProcess(@Nullable NodeServer server, SiblingProcesses siblings) {
         try {
             siblings.requestStop();
-            server.close();
+            if (server != null) {
+                server.close();
+            }
             siblings.awaitExit();
             LOGGER.info("The node has stopped");
             LogFormatter.flushRecords();

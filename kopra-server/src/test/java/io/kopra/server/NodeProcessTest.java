@@ -12,16 +12,24 @@ import io.kopra.server.config.NodeConfig;
 import io.kopra.server.launch.SiblingProcesses;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http2.Http2CodecUtil;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Scanner;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("multi-process")
 class NodeProcessTest {
@@ -53,6 +61,11 @@ class NodeProcessTest {
                 .build()
                 .writeFile(configFile);
         logFile = directory.resolve("node.log");
+        launchProcess(Main.class, configFile.toString());
+        waitUntil("the node has started", () -> Files.readString(logFile).contains("The node has started"));
+    }
+
+    private void launchProcess(Class<?> mainClass, String argument) throws IOException {
         process = new ProcessBuilder(
                         "prlimit",
                         "--nofile=" + MAX_DESCRIPTOR_COUNT,
@@ -62,11 +75,10 @@ class NodeProcessTest {
                         "-XX:TieredStopAtLevel=1",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        Main.class.getName(),
-                        configFile.toString())
+                        mainClass.getName(),
+                        argument)
                 .redirectError(logFile.toFile())
                 .start();
-        waitUntil("the node has started", () -> Files.readString(logFile).contains("The node has started"));
     }
 
     @AfterEach
@@ -81,6 +93,55 @@ class NodeProcessTest {
         assertThat(process.waitFor(Fixtures.TIMEOUT)).isTrue();
         assertThat(process.exitValue()).isZero();
         assertThat(readMessages().getLast()).isEqualTo("The node has stopped");
+    }
+
+    /** The node reads its FORMAT file during its start, and a FIFO blocks that. */
+    @Test
+    void exitsWithStatus0OnSigtermDuringItsStart(@TempDir Path directory) throws Exception {
+        killProcess();
+        Path fifo = Files.createDirectory(directory.resolve("data")).resolve("FORMAT");
+        assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor())
+                .isZero();
+        Path configFile = directory.resolve("node.yaml");
+        NodeConfig.newBuilder("a1", address, directory.resolve("data")).build().writeFile(configFile);
+        launchProcess(Main.class, configFile.toString());
+
+        FutureTask<OutputStream> opening = new FutureTask<>(() -> Files.newOutputStream(fifo));
+        Thread.ofPlatform().daemon().start(opening);
+        try (var _ = opening.get(Fixtures.TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+            process.toHandle().destroy();
+            assertThat(process.waitFor(Fixtures.TIMEOUT)).isTrue();
+        }
+        assertThat(process.exitValue()).isZero();
+    }
+
+    /** Starts a member that exits with the status in its argument, while the common pool has no free thread. */
+    static final class FirstMemberMain {
+        private FirstMemberMain() {}
+
+        public static void main(String[] arguments) throws Exception {
+            if (arguments.length == 2) {
+                System.exit(Integer.parseInt(arguments[0]));
+            }
+            Semaphore blocker = new Semaphore(0);
+            for (int index = 0; index < ForkJoinPool.getCommonPoolParallelism(); index++) {
+                ForkJoinPool.commonPool().execute(blocker::acquireUninterruptibly);
+            }
+            SiblingProcesses siblings = new SiblingProcesses(NodeProcess::haltProcess);
+            Runtime.getRuntime().addShutdownHook(new Thread(siblings::awaitExit));
+            siblings.startProcess("a1+1", List.of(FirstMemberMain.class.getName(), arguments[0], "sibling"));
+            blocker.acquire();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "143"})
+    void exitsWithStatus0AfterAMemberHasStopped(String memberStatus) throws Exception {
+        killProcess();
+        launchProcess(FirstMemberMain.class, memberStatus);
+
+        assertThat(process.waitFor(Fixtures.TIMEOUT)).isTrue();
+        assertThat(process.exitValue()).isZero();
     }
 
     @Test

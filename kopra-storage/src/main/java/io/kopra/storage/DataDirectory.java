@@ -48,7 +48,7 @@ public final class DataDirectory implements Closeable {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
 
     /** What a crash during the first start, or a new file system, leaves in an otherwise empty directory. */
-    private static final Set<String> INITIAL_NAMES =
+    static final Set<String> INITIAL_NAMES =
             Set.of(LOCK_FILE, FORMAT_FILE + DurableFiles.TEMPORARY_SUFFIX, "lost+found");
 
     /** Closing any channel of a file drops the process's POSIX lock on it, so a second open must not get that far. */

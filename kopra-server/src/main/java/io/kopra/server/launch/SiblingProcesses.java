@@ -7,11 +7,15 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** The processes of a node's other members, which its first member starts. The node ends as a whole, so it restarts as a whole. */
 public final class SiblingProcesses {
+    /** A JVM that gets SIGINT or SIGTERM before it has its shutdown hook exits with 130 or 143. */
+    private static final Set<Integer> STOP_STATUSES = Set.of(0, 130, 143);
+
     private final List<Process> processes = new CopyOnWriteArrayList<>();
     private final Consumer<Throwable> fatalErrorHandler;
     private volatile boolean isStopping;
@@ -32,7 +36,20 @@ public final class SiblingProcesses {
                 .redirectError(Redirect.INHERIT)
                 .start();
         processes.add(process);
-        var _ = process.onExit().thenRun(() -> handleExit(memberName, process.exitValue()));
+        // Process.onExit needs a thread of the common pool, which may have only one, and which procedures can block.
+        Thread.ofPlatform()
+                .name("kopra-member-" + memberName)
+                .daemon()
+                .start(() -> handleExit(memberName, awaitExitStatus(process)));
+    }
+
+    private static int awaitExitStatus(Process process) {
+        try {
+            return process.waitFor();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException("Interrupted while waiting for process " + process.pid(), e);
+        }
     }
 
     @SuppressWarnings("SystemExitOutsideMain")
@@ -40,7 +57,7 @@ public final class SiblingProcesses {
         if (isStopping) {
             return;
         }
-        if (status == 0) {
+        if (STOP_STATUSES.contains(status)) {
             // A service manager may signal all processes at once.
             System.exit(0);
         }
@@ -54,7 +71,7 @@ public final class SiblingProcesses {
     }
 
     public void awaitExit() {
-        processes.forEach(process -> process.onExit().join());
+        processes.forEach(SiblingProcesses::awaitExitStatus);
     }
 
     /** In a sibling: calls {@code fatalErrorHandler} when the first member has exited, which closes the standard input. */

@@ -10,9 +10,11 @@ import io.kopra.core.proto.GroupState;
 import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.NodeRuntime;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,9 @@ final class DeadLetterCounts {
     private final ReplicaCache replicas;
     private final int maxGroupCount;
     private final Map<String, Long> countsByGroupId = new HashMap<>();
+
+    /** The shards with dead letters that were left out because this node did not serve the shard. */
+    private final BitSet uncountedShards = new BitSet();
 
     private long shardMapVersion;
     private boolean hasOmittedGroups;
@@ -66,14 +71,13 @@ final class DeadLetterCounts {
             return;
         }
         countsByGroupId.remove(replica.getGroupId());
-        if (state.getDeadLetterCount() == 0
-                || state.getPlacement().getHomeSite() != topology.getSite()
-                || !isCounted(replica.getShard())) {
+        if (state.getDeadLetterCount() == 0 || state.getPlacement().getHomeSite() != topology.getSite()) {
             return;
         }
-        if (countsByGroupId.size() < maxGroupCount) {
+        if (!isCounted(replica.getShard())) {
+            uncountedShards.set(replica.getShard());
+        } else if (countsByGroupId.size() < maxGroupCount) {
             countsByGroupId.put(replica.getGroupId(), state.getDeadLetterCount());
-
         } else {
             hasOmittedGroups = true;
         }
@@ -85,7 +89,16 @@ final class DeadLetterCounts {
             countsByGroupId.keySet().stream()
                     .filter(groupId -> !isCounted(topology.computeShard(groupId)))
                     .toList()
-                    .forEach(countsByGroupId::remove);
+                    .forEach(groupId -> {
+                        countsByGroupId.remove(groupId);
+                        uncountedShards.set(topology.computeShard(groupId));
+                    });
+        }
+        // A shard that returns to a node which still has its logs changes no replica.
+        if (nextPageToken == null && uncountedShards.stream().anyMatch(this::isCounted)) {
+            IntStream.of(uncountedShards.stream().filter(this::isCounted).toArray())
+                    .forEach(uncountedShards::clear);
+            hasOmittedGroups = true;
         }
         if (nextPageToken == null && hasOmittedGroups && countsByGroupId.size() <= maxGroupCount / 2) {
             hasOmittedGroups = false;

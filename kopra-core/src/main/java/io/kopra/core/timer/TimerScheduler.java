@@ -187,6 +187,9 @@ public final class TimerScheduler {
         WallClocks wallClocks = clocks.getWallClocks();
         confirmedMillis = wallClocks.computeConfirmedMillis();
         if (confirmedMillis == WallClocks.UNKNOWN_MILLIS) {
+            // No timer fires without a majority's time, but computeOverdueMillis needs the due groups on the heap.
+            long wallMillis = runtime.environment().clock().getWallMillis();
+            queues.forEach(queue -> queue.readPageIfNeeded(wallMillis, wallMillis, () -> {}));
             return;
         }
         long estimatedMillis = wallClocks.estimateMillis();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
+import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.PrepareErasureRequest;
 import io.kopra.api.proto.SetPlacement;
 import io.kopra.core.erasure.ErasureSweeper;
@@ -66,6 +67,27 @@ class DeadLetterScenarioTest {
         script.awaitSettledMembers();
 
         assertThat(successor.getStatus().getDeadLetterCount()).isEqualTo(3);
+    }
+
+    @Test
+    void deadLettersAreCountedAgainWhenAMoveReturnsToItsFormerVoter() {
+        createDeadLetters(ScriptedCluster.listGroupIds(30));
+        Machine formerVoter = script.getMachine(A);
+        formerVoter.killProcess().run();
+        assertThat(listCountsBySite().getFirst()).isEqualTo(30);
+        MoveScript moves = new MoveScript(script);
+        Machine successor = script.cluster.addMachine(A);
+        Runnable allowJoins = moves.holdJoins();
+        moves.commitChange(MembershipChange.newBuilder().setAdd(successor.createMember()));
+        moves.commitChange(MembershipChange.newBuilder().setDrain(formerVoter.getName()));
+        script.runUntil(() -> formerVoter.getStatus().getDeadLetterCount() < 30);
+        script.runFor(LEASE_NANOS);
+
+        moves.commitChange(MembershipChange.newBuilder().setAdd(formerVoter.createMember()));
+        allowJoins.run();
+        script.awaitSettledMembers();
+
+        assertThat(listCountsBySite().stream().mapToLong(Long::longValue).sum()).isEqualTo(30);
     }
 
     @Test

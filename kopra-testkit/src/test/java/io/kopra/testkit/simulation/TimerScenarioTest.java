@@ -129,6 +129,21 @@ class TimerScenarioTest {
     }
 
     @Test
+    void statusReportsADueTimerWithoutAMajority() {
+        ScheduledCall call = scheduleCall(GROUP_ID, 60_000);
+        script.runFor(LEASE_NANOS);
+        // After a restart, only the stored index has the timer.
+        IntStream.range(0, 10).forEach(_ -> script.commitWrites(A, List.of(GROUP_ID), 100));
+        script.getMachine(A).killProcess().run();
+        script.runFor(5 * LEASE_NANOS);
+        script.isolateSites(A);
+        script.runFor(Duration.ofSeconds(90).toNanos());
+
+        assertThat(script.getMachine(A).getStatus().getOldestDueTimerAgeMillis())
+                .isBetween(getNowMillis() - call.dueMillis() - 2_000, getNowMillis() - call.dueMillis() + 2_000);
+    }
+
+    @Test
     void pendingTimerCausesNoGroupMessage() {
         scheduleCall(GROUP_ID, 2 * HOUR_MILLIS);
         script.runFor(2 * LEASE_NANOS);

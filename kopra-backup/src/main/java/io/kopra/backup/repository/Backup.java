@@ -6,10 +6,12 @@ import com.google.common.collect.Maps;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.GroupEntry;
+import io.kopra.api.proto.PackRecord;
 import io.kopra.api.proto.PartitionIndex;
 import io.kopra.backup.storage.BackupException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A finished backup. Finding a group reads one index. Thread-safe. */
@@ -61,6 +63,18 @@ public final class Backup {
                         repository.store(),
                         "a pack of index %d of backup %s is missing or damaged"
                                 .formatted(partition.index(), manifest.getBackupId()));
+            }
+        }
+    }
+
+    /** Reads the packs of this backup that are in {@code markedPackIds}, and removes those that are intact from that set. */
+    void recheckMarkedPacks(Set<Long> markedPackIds) {
+        for (Partition partition : markedPackIds.isEmpty() ? List.<Partition>of() : listPartitions()) {
+            for (PackRecord pack : readIndex(partition.index()).getPacksList()) {
+                if (markedPackIds.contains(pack.getPackId())
+                        && (repository.clearReadError(pack) || repository.checkPack(pack))) {
+                    markedPackIds.remove(pack.getPackId());
+                }
             }
         }
     }

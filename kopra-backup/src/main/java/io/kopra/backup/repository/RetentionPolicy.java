@@ -1,5 +1,6 @@
 package io.kopra.backup.repository;
 
+import com.google.common.collect.Maps;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.backup.storage.BackupException;
 import java.time.DayOfWeek;
@@ -7,7 +8,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +26,16 @@ public record RetentionPolicy(int dailyCount, int weeklyCount) {
                 return;
             }
             Set<String> finishedIds = repository.readCatalog().finishedIds();
-            Map<Long, Long> packSizes = new HashMap<>(repository.listPackSizes());
-            repository.listNumbers(Repository.DAMAGED).forEach(packSizes::remove);
+            Set<Long> markedPackIds = new HashSet<>(repository.listNumbers(Repository.DAMAGED));
+            Map<Long, Long> packSizes =
+                    Maps.filterKeys(repository.listPackSizes(), packId -> !markedPackIds.contains(packId));
             for (String backupId : keptBackupIds) {
                 if (finishedIds.contains(backupId)) {
                     try {
-                        repository.openBackup(backupId).checkIndexesAndPacks(packSizes);
+                        Backup backup = repository.openBackup(backupId);
+                        // A marker may record only a read error, or the operator may have put back a good copy.
+                        backup.recheckMarkedPacks(markedPackIds);
+                        backup.checkIndexesAndPacks(packSizes);
                     } catch (BackupException exception) {
                         throw new BackupException(
                                 exception.getCode(),

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.BackupManifest;
+import io.kopra.api.proto.PackRecord;
+import io.kopra.api.proto.PartitionIndex;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.storage.BackupException;
 import java.time.Instant;
@@ -111,6 +113,33 @@ class RetentionPolicyTest {
                         repository.readCatalog(),
                         shardMap.clearBackup().build()))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"unreadable", "damaged"})
+    void markedPackBlocksPruningOnlyWhileItIsDamaged(String marker) {
+        byte[] content = {1, 2, 3};
+        BackupManifest kept = startBackup("own", "02T00:00");
+        repository.putIndex(PartitionIndex.newBuilder()
+                .setBackupId(kept.getBackupId())
+                .addPacks(PackRecord.newBuilder()
+                        .setPackId(1)
+                        .setSizeBytes(content.length)
+                        .setChecksum(Frames.computeChecksum(content)))
+                .build());
+        repository.finishBackup(kept);
+        var selection = new RetentionPolicy.Selection(List.of(kept.getBackupId()), List.of("older"), List.of());
+        repository.store().putObject(Repository.formatPackName(1), ByteString.copyFrom(content));
+        repository
+                .store()
+                .putObject(
+                        Repository.formatNumberedName(Repository.DAMAGED, 1), ByteString.copyFromUtf8(marker + "\n"));
+
+        selection.checkKeptBackups(repository);
+
+        repository.store().putObject(Repository.formatPackName(1), ByteString.copyFrom(new byte[3]));
+        repository.putMarker(Repository.formatNumberedName(Repository.DAMAGED, 1));
+        assertThatThrownBy(() -> selection.checkKeptBackups(repository)).hasMessageContaining("Deleted nothing");
     }
 
     private BackupManifest startBackup(String clusterId, String dayAndTime) {

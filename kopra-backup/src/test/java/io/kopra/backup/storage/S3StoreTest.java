@@ -19,7 +19,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -217,6 +219,24 @@ class S3StoreTest {
         nowSeconds.set(7_200);
         assertThatThrownBy(process::resolveLocation)
                 .hasMessageContainingAll("--s3-credential-process", file.toString());
+    }
+
+    @Test
+    void credentialProcessThatStallsFailsAtItsTimeout() {
+        CredentialProcess process = new CredentialProcess(
+                server.getLocation(), "sleep 600", InstantSource.system(), Duration.ofMillis(100));
+
+        assertThatThrownBy(process::resolveLocation).hasMessageContaining("did not finish within 100 ms");
+    }
+
+    @Test
+    void credentialProcessMayReadItsInputAndFillItsErrorOutput(@TempDir Path directory) throws IOException {
+        Path file = directory.resolve("credentials.json");
+        writeCredentials(file, "first", 3_600);
+        CredentialProcess process = new CredentialProcess(
+                server.getLocation(), "cat; head -c 1000000 /dev/zero >&2; cat " + file, () -> Instant.EPOCH);
+
+        assertThat(process.resolveLocation().getSessionToken()).isEqualTo("first");
     }
 
     private static void writeCredentials(Path file, String token, long expirationSeconds) throws IOException {

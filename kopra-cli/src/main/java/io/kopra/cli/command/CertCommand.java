@@ -94,7 +94,7 @@ public final class CertCommand {
         }
     }
 
-    @Command(name = "create-node", description = "Issue a node's certificate.")
+    @Command(name = "create-node", description = "Issue a node's certificate, or change the hosts of an existing one.")
     static final class CreateNode extends NamedCertificateCommand {
         @Parameters(
                 index = "1..*",

@@ -7,6 +7,7 @@ import io.kopra.client.config.TlsFiles;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.config.NodeMembers;
 import io.kopra.server.security.CertificateAuthority;
+import io.kopra.server.security.NodeTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -44,6 +45,9 @@ public record Deployment(Path root) {
                 root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         var certificates =
                 new CertificateDirectory(root.resolve("certificates"), CertificateAuthority.DEFAULT_VALIDITY);
+        for (HostsFile.Node node : hosts.nodes()) {
+            requireUsableCertificate(node, certificates);
+        }
         Map<String, List<String>> seeds = new LinkedHashMap<>();
         for (HostsFile.Node node : hosts.nodes()) {
             renderNode(node, hosts.dataDirectory().resolve(node.name()), certificates);
@@ -81,6 +85,21 @@ public record Deployment(Path root) {
                     .setTls(tls)
                     .build()
                     .writeFile(getNodeConfigFile(node));
+        }
+    }
+
+    /** Applies the check of the node's start, so that no working certificate is replaced with one that it refuses. */
+    private static void requireUsableCertificate(HostsFile.Node node, CertificateDirectory certificates)
+            throws IOException {
+        String host = Addresses.parseAddress(node.address()).getHostString();
+        TlsFiles issued = certificates.ensureNodeCertificate(node.name(), List.of(host));
+        try {
+            var _ = new NodeTls(issued, node.address());
+        } catch (IOException e) {
+            throw new CommandException(
+                    "INVALID_REQUEST",
+                    "%s. If node %s has moved, run `kopra cert create-node %s %s --directory %s`"
+                            .formatted(e.getMessage(), node.name(), node.name(), host, certificates.directory()));
         }
     }
 

@@ -37,6 +37,7 @@ import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster's certificate authority, kept in one directory: {@code ca.crt} and {@code ca.key}, and {@code NAME.crt} and
@@ -117,7 +118,10 @@ public final class CertificateAuthority {
                 directory.resolve(name + ".key"));
     }
 
-    /** Issues a certificate for a node that is reached at {@code hosts}, which are DNS names or IP addresses. */
+    /**
+     * Issues a certificate for a node that is reached at {@code hosts}, which are DNS names or IP addresses. If {@code name} is a
+     * node's certificate for other hosts, this replaces it and keeps its key.
+     */
     public TlsFiles issueNodeCertificate(String name, List<String> hosts, Duration validity) throws IOException {
         if (hosts.isEmpty()) {
             throw new IllegalArgumentException("Node certificate " + name + " needs at least one host");
@@ -139,6 +143,11 @@ public final class CertificateAuthority {
      * validity}. Certificates that were issued before a renewal of {@link #AUTHORITY_NAME} stay valid.
      */
     public TlsFiles renewCertificate(String name, Duration validity) throws IOException {
+        return replaceCertificate(name, validity, null);
+    }
+
+    private TlsFiles replaceCertificate(String name, Duration validity, @Nullable Extension changedExtension)
+            throws IOException {
         TlsFiles files = getTlsFiles(directory, name);
         List<X509Certificate> certificates = List.of(PemFiles.readCertificates(files.certificate()));
         int index = name.equals(AUTHORITY_NAME)
@@ -152,6 +161,9 @@ public final class CertificateAuthority {
             var extensions = new JcaX509CertificateHolder(certificate).getExtensions();
             for (var extensionId : extensions.getExtensionOIDs()) {
                 builder.addExtension(extensions.getExtension(extensionId));
+            }
+            if (changedExtension != null) {
+                builder.replaceExtension(changedExtension);
             }
             List<byte[]> encodedCertificates = new ArrayList<>();
             for (X509Certificate other : certificates) {
@@ -178,6 +190,11 @@ public final class CertificateAuthority {
                 ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth}
                 : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
         TlsFiles files = getTlsFiles(directory, name);
+        Extension alternativeNames = Extension.create(
+                Extension.subjectAlternativeName, false, new GeneralNames(names.toArray(GeneralName[]::new)));
+        if (identity.role() == Role.NODE && hasSameRoleAndOtherHosts(files, names)) {
+            return replaceCertificate(name, validity, alternativeNames);
+        }
         createFiles(
                 name,
                 new X500Principal("CN=" + name),
@@ -187,11 +204,22 @@ public final class CertificateAuthority {
                         Extension.create(Extension.basicConstraints, true, new BasicConstraints(false)),
                         Extension.create(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature)),
                         Extension.create(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes)),
-                        Extension.create(
-                                Extension.subjectAlternativeName,
-                                false,
-                                new GeneralNames(names.toArray(GeneralName[]::new)))));
+                        alternativeNames));
         return files;
+    }
+
+    /** {@code names} starts with the URI of the role. */
+    private static boolean hasSameRoleAndOtherHosts(TlsFiles files, List<GeneralName> names) throws IOException {
+        if (!Files.exists(files.key()) || !Files.exists(files.certificate())) {
+            return false;
+        }
+        byte[] encodedNames = PemFiles.readCertificates(files.certificate())[0].getExtensionValue(
+                Extension.subjectAlternativeName.getId());
+        List<GeneralName> existingNames = encodedNames == null
+                ? List.of()
+                : List.of(GeneralNames.getInstance(JcaX509ExtensionUtils.parseExtensionValue(encodedNames))
+                        .getNames());
+        return existingNames.contains(names.getFirst()) && !existingNames.equals(names);
     }
 
     private void createFiles(

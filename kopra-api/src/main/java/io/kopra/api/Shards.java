@@ -13,6 +13,9 @@ public final class Shards {
     /** A system group with this prefix stores one deployed jar. Admins may write it, and backups include it. */
     public static final String JAR_GROUP_PREFIX = SYSTEM_GROUP_PREFIX + "jars/";
 
+    /** Its keys are the hashes of the stored jars. */
+    public static final String JAR_INDEX_GROUP_ID = JAR_GROUP_PREFIX + "index";
+
     private Shards() {}
 
     /** Returns whether only nodes may write the group, in which case no backup includes it. */

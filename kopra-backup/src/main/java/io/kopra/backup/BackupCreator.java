@@ -259,8 +259,9 @@ public final class BackupCreator {
         ShardMap cutMap = control.submitChange(BackupChange.Kind.START_CUT, runId);
         manifest.setRunId(runId)
                 .setCutEpoch(cutMap.getBackup().getCutEpoch())
+                .addAllRevokedKeys(cutMap.getRevokedKeysList())
                 .setClusterVersion(cutMap.getClusterVersion());
-        if (cutMap.getProcedures().getActiveNumber() != 0) {
+        if (cutMap.getProcedures().getVersionsCount() > 0) {
             manifest.setProcedures(ProcedureVersions.getActiveVersion(cutMap.getProcedures()));
         }
         try {

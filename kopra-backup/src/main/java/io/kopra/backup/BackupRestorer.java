@@ -106,6 +106,7 @@ public record BackupRestorer(
             }
             BackupVerifier.verifyBackup(backup, runner, progressPrinter);
         }
+        RestoredRevocations.revokeKeys(control, backup.getManifest(), progressPrinter);
         boolean wasRestoring = control.fetchCurrentMap().getBackup().getIsRestoring();
         startGeneration(settings);
         if (policy == OtherGroups.CHECK) {
@@ -124,6 +125,7 @@ public record BackupRestorer(
             activateProcedures(backup.getManifest().getProcedures());
         }
         control.submitChange(BackupChange.Kind.FINISH_RESTORE, restoreId);
+        RestoredJars.addJarsToIndex(backup.getManifest(), client, control.getTimeout());
         return new ClusterResult(
                 backup.getManifest().getGroupCount(),
                 isOtherCluster(),
@@ -216,6 +218,7 @@ public record BackupRestorer(
                 partition -> restoreGroups(
                         settings,
                         backup.readIndex(partition.index()).getGroupsList().stream()
+                                .filter(entry -> !RestoredJars.isSkippedGroup(backup.getManifest(), entry.getGroupId()))
                                 .map(entry -> BackedUpGroups.markIfUnwritten(backup.getRepository(), entry))
                                 .filter(entry -> canAddRecords || !entry.getIsUnwritten())
                                 .map(entry -> GroupRestore.newBuilder()

@@ -9,6 +9,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.LoadProceduresRequest;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.ProcedureState;
 import io.kopra.api.proto.ProcedureVersion;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.storage.BackupException;
@@ -79,8 +80,12 @@ public final class ClusterControl {
 
     /** Deploys the stored jars of {@code version}, unless they are active. */
     void activateProcedures(ProcedureVersion version) {
+        ProcedureState state = fetchCurrentMap().getProcedures();
         submitChange(MembershipChange.newBuilder()
-                .setSetProcedures(ProcedureVersions.addVersion(fetchCurrentMap().getProcedures(), version))
+                .setSetProcedures(
+                        version.getNumber() == 0
+                                ? ProcedureVersions.activateVersion(state, 0)
+                                : ProcedureVersions.addVersion(state, version))
                 .build());
     }
 

@@ -127,6 +127,50 @@ class DeploymentTest {
         assertThat(ClientConfig.loadFile(clientFile).seeds().get("a")).hasSize(2);
     }
 
+    @Test
+    void renderGivesAMovedNodeOnlyACertificateForItsNewHost() throws Exception {
+        Path hostsFile = directory.resolve("hosts.yaml");
+        Path configFile = directory.resolve("nodes/c1/node.yaml");
+        Cli render = Cli.createWithArguments("--hosts", hostsFile, "--output", directory);
+        String address = NodeConfig.loadFile(configFile).network().address();
+        String newAddress = address.replace("127.0.0.1", "127.0.0.2");
+        for (Path file : List.of(hostsFile, configFile)) {
+            Files.writeString(file, Files.readString(file).replace(address, newAddress));
+        }
+
+        render.runJson("deploy", "render").requireError(1, "INVALID_REQUEST", "cert create-node c1 127.0.0.2");
+        Cli.createWithArguments("--directory", directory.resolve("certificates"))
+                .runJson("cert", "create-node", "c1", "127.0.0.2")
+                .requireSuccess();
+        render.runJson("deploy", "render").requireSuccess();
+
+        startNodes("c1");
+    }
+
+    @Test
+    void revokeCoversEachCertificateOfAFileAndNeedsEveryNode() throws Exception {
+        startNodes("a1", "b1", "c1");
+        client.runJson("init", "--shards", 16).requireSuccess();
+        client.waitUntilFullyReplicated();
+        Path certificates = directory.resolve("certificates");
+        StringBuilder bundle = new StringBuilder(Files.readString(certificates.resolve("ca.crt")));
+        for (String name : List.of("first", "second", "third")) {
+            Cli.createWithArguments("--directory", certificates)
+                    .runJson("cert", "create-client", name)
+                    .requireSuccess();
+            bundle.append(name.equals("third") ? "" : Files.readString(certificates.resolve(name + ".crt")));
+        }
+
+        assertThat(client.runJson("cert", "revoke", Files.writeString(directory.resolve("bundle.crt"), bundle))
+                        .requireSuccess()
+                        .getAsJsonArray("revoked_keys"))
+                .hasSize(2);
+
+        servers.remove("c1").close();
+        client.runJson("cert", "revoke", certificates.resolve("third.crt"))
+                .requireError(1, "UNAVAILABLE", "c1] have not confirmed");
+    }
+
     private void startNodes(String... names) throws Exception {
         for (String name : names) {
             NodeConfig config = NodeConfig.loadFile(directory.resolve("nodes", name, "node.yaml"));

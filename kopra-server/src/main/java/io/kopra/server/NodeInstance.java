@@ -347,6 +347,7 @@ final class NodeInstance {
     private NodeStatus.Builder readStatus() {
         return node.getStatus().toBuilder()
                 .setRelease(Release.NAME)
+                .setRevocationMapVersion(rpcServer.getRevocationMapVersion())
                 .putAllMemoryBytes(memory.listUsedBytes())
                 .addAllProblems(listProblems())
                 .addAllStageDelays(reactor.listStageDelays())

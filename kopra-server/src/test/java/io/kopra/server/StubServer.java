@@ -71,6 +71,7 @@ public final class StubServer implements AutoCloseable {
             .build();
 
     public volatile boolean isRunning = true;
+    public volatile Set<String> revokedKeyHashes = Set.of();
 
     /** By default, responds at once with success. */
     public volatile BiConsumer<Call, Consumer<Response>> callHandler =
@@ -134,7 +135,11 @@ public final class StubServer implements AutoCloseable {
         network = new PeerNetwork(
                 reactor, ioThreads, dialer, receiver, traffic, new MemoryPool(Capacity.computeForHeap(1 << 30)));
         rpcServer = new RpcServer(
-                address, sslContext, ioThreads, new RpcServer.Services(kopraService, admin, network, Set::of), limits);
+                address,
+                sslContext,
+                ioThreads,
+                new RpcServer.Services(kopraService, admin, network, () -> revokedKeyHashes),
+                limits);
         reactor.start(() -> Long.MAX_VALUE);
     }
 

@@ -7,6 +7,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.cli.admin.AdminViews;
 import io.kopra.cli.admin.MembershipAdmin;
 import io.kopra.cli.admin.MembershipAdmin.View;
+import io.kopra.cli.admin.RevocationBarrier;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
@@ -22,6 +23,8 @@ import java.nio.file.Path;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,7 +51,11 @@ final class RevocationCommands {
         public final CommandResult runCommand(Terminal terminal) throws Exception {
             try (AdminClient client = connection.openAdminClient()) {
                 MembershipAdmin admin = new MembershipAdmin(client, connection.getTimeout());
-                List<KeyRow> rows = computeMap(admin, AdminViews.fetchView(admin)).getRevokedKeysList().stream()
+                ShardMap shardMap = computeMap(admin, AdminViews.fetchView(admin));
+                if (!(this instanceof ListRevoked)) {
+                    RevocationBarrier.awaitEnforcement(client, shardMap, connection.getTimeout());
+                }
+                List<KeyRow> rows = shardMap.getRevokedKeysList().stream()
                         .map(key -> new KeyRow(
                                 key.getKeyHash(),
                                 key.getSubject(),
@@ -67,7 +74,7 @@ final class RevocationCommands {
 
     @Command(name = "revoke", description = "End the access of a certificate, and of every other with its key.")
     static final class Revoke extends RevocationCommand {
-        @Parameters(index = "0", paramLabel = "FILE", description = "The certificate, such as certs/app.crt.")
+        @Parameters(index = "0", paramLabel = "FILE", description = "One or more certificates, such as certs/app.crt.")
         Path file = Path.of("");
 
         @Option(names = "--force", description = "Also revoke a node's certificate, or the one that this command uses.")
@@ -76,17 +83,39 @@ final class RevocationCommands {
         @Override
         ShardMap computeMap(MembershipAdmin admin, View view)
                 throws IOException, InterruptedException, CertificateParsingException {
-            X509Certificate certificate = PemFiles.readCertificates(file)[0];
-            String keyHash = Credential.hashPublicKey(certificate);
             TlsFiles ownFiles = connection.loadConfig().tls();
             if (ownFiles == null) {
                 throw createRefusal("The cluster is insecure, and checks no certificate");
             }
-            if (certificate.getBasicConstraints() >= 0) {
+            List<RevokedKey> keys = new ArrayList<>();
+            for (X509Certificate certificate : PemFiles.readCertificates(file)) {
+                // A chain also has the certificates of its issuers.
+                if (certificate.getBasicConstraints() < 0) {
+                    keys.add(createRevokedKey(certificate, ownFiles));
+                }
+            }
+            if (keys.isEmpty()) {
                 throw createRefusal(file + " is a CA's certificate; remove it from each ca.crt instead");
             }
-            if (!isForced
-                    && keyHash.equals(Credential.hashPublicKey(PemFiles.readCertificates(ownFiles.certificate())[0]))) {
+            // The command's own key is last, because no change is accepted after its revocation.
+            String ownKeyHash = hashOwnKey(ownFiles);
+            keys.sort(Comparator.comparing(key -> key.getKeyHash().equals(ownKeyHash)));
+            ShardMap shardMap = view.requireOneBranch().shardMap();
+            for (RevokedKey key : keys) {
+                shardMap =
+                        admin.submitChange(view, MembershipChange.newBuilder().setRevokeKey(key));
+            }
+            return shardMap;
+        }
+
+        private static String hashOwnKey(TlsFiles ownFiles) throws IOException {
+            return Credential.hashPublicKey(PemFiles.readCertificates(ownFiles.certificate())[0]);
+        }
+
+        private RevokedKey createRevokedKey(X509Certificate certificate, TlsFiles ownFiles)
+                throws IOException, CertificateParsingException {
+            String keyHash = Credential.hashPublicKey(certificate);
+            if (!isForced && keyHash.equals(hashOwnKey(ownFiles))) {
                 throw createRefusal(
                         "This command uses the key of " + file + ". Use another admin certificate, or pass --force");
             }
@@ -95,12 +124,11 @@ final class RevocationCommands {
                         file
                                 + " is a node's certificate. Give that node a new key or decommission it, and then pass --force");
             }
-            RevokedKey.Builder key = RevokedKey.newBuilder()
+            return RevokedKey.newBuilder()
                     .setKeyHash(keyHash)
                     .setSubject(certificate.getSubjectX500Principal().getName())
-                    .setRevokedMillis(System.currentTimeMillis());
-            return admin.submitChange(
-                    view.requireOneBranch(), MembershipChange.newBuilder().setRevokeKey(key));
+                    .setRevokedMillis(System.currentTimeMillis())
+                    .build();
         }
 
         private static CommandException createRefusal(String message) {

@@ -202,7 +202,7 @@ public final class TimerCommand {
         }
     }
 
-    @Command(name = "resume", description = "Make a timer pending that the restore of its group has suspended.")
+    @Command(name = "resume", description = "Make a timer pending that a restore or a revocation has suspended.")
     static final class Resume extends TimerWrite {
         @Override
         void setAction(CommitRequest.Builder commit) {

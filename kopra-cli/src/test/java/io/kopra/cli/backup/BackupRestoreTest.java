@@ -13,6 +13,8 @@ import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
+import io.kopra.api.ProcedureVersions;
+import io.kopra.api.Shards;
 import io.kopra.api.StreamedValue;
 import io.kopra.api.Transaction;
 import io.kopra.api.TransactionId;
@@ -25,12 +27,15 @@ import io.kopra.api.proto.ExportGroup;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ProcedureCall;
+import io.kopra.api.proto.ProcedureState;
+import io.kopra.api.proto.ProcedureVersion;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
+import io.kopra.api.proto.RevokedKey;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.SetPlacement;
@@ -122,6 +127,62 @@ class BackupRestoreTest {
 
         assertThat(client.getValue("mailbox", KEY, ReadMode.CURRENT, TIMEOUT).position())
                 .isEqualTo(position);
+    }
+
+    @Test
+    void clusterRestoreRepeatsRevocationsOnlyInAnotherCluster() throws IOException {
+        RevokedKey key = RevokedKey.newBuilder().setKeyHash("a".repeat(64)).build();
+        commitTransaction("mailbox", transaction -> transaction.putLong(KEY, 1));
+        changeMembership(cluster, MembershipChange.newBuilder().setRevokeKey(key));
+        String backupId = cluster.runBackupCommand(0, "create", "--repository", file)
+                .get("backup_id")
+                .getAsString();
+        changeMembership(cluster, MembershipChange.newBuilder().setUnrevokeKey(key.getKeyHash()));
+
+        cluster.runBackupCommand(0, "restore", "--all", "--repository", file);
+        assertThat(fetchShardMap(cluster).getRevokedKeysList()).isEmpty();
+
+        try (TestCluster other = new TestCluster(directory, "other")) {
+            other.runBackupCommand(0, "restore", "--all", "--repository", file, "--backup", backupId);
+            assertThat(fetchShardMap(other).getRevokedKeysList()).containsExactly(key);
+        }
+    }
+
+    @Test
+    void clusterRestoreActivatesVersion0AndKeepsALaterJar() {
+        ProcedureState deployed = ProcedureVersions.addVersion(
+                ProcedureState.getDefaultInstance(),
+                ProcedureVersion.newBuilder().addJarHashes("a".repeat(64)).build());
+        ProcedureState rolledBack = ProcedureVersions.activateVersion(deployed, 0);
+        String jarGroupId = Shards.JAR_GROUP_PREFIX + "a".repeat(64);
+        commitTransaction(jarGroupId, transaction -> transaction.putLong(KEY, 1));
+        changeMembership(cluster, MembershipChange.newBuilder().setSetProcedures(deployed));
+        changeMembership(cluster, MembershipChange.newBuilder().setSetProcedures(rolledBack));
+        cluster.runBackupCommand(0, "create", "--repository", file);
+        commitTransaction(jarGroupId, transaction -> transaction.putLong(KEY, 2));
+        List<Row> expectedRows = readRows(jarGroupId);
+        changeMembership(
+                cluster,
+                MembershipChange.newBuilder().setSetProcedures(ProcedureVersions.activateVersion(rolledBack, 1)));
+
+        cluster.runBackupCommand(0, "restore", "--all", "--repository", file);
+
+        assertThat(readRows(jarGroupId)).isEqualTo(expectedRows);
+        assertThat(fetchShardMap(cluster).getProcedures().getActiveNumber()).isZero();
+    }
+
+    private static ShardMap fetchShardMap(TestCluster target) {
+        try (AdminClient admin = target.openAdminClient()) {
+            return admin.fetchShardMap(TIMEOUT).join();
+        }
+    }
+
+    private static void changeMembership(TestCluster target, MembershipChange.Builder change) {
+        try (AdminClient admin = target.openAdminClient()) {
+            String address = fetchShardMap(target).getMembers(0).getAddress();
+            admin.callMethod(address, AdminGrpc.getChangeMembershipMethod(), change.build(), TIMEOUT)
+                    .join();
+        }
     }
 
     @Test

@@ -29,7 +29,7 @@ public final class Topology {
     private Map<Integer, Peer> peersById = new LinkedHashMap<>();
     private final Set<Integer> formerVoterIds = new HashSet<>();
     private List<String> quarantinedProcedureNames = List.of();
-    private ShardMap shardMap;
+    private volatile ShardMap shardMap;
     private final RecentMaps recentMaps;
     private boolean isDiskVerified = true;
     private boolean hasSkippedPeers;
@@ -133,6 +133,7 @@ public final class Topology {
         quarantinedProcedureNames = names;
     }
 
+    /** Any thread may call this. */
     public ShardMap getShardMap() {
         return shardMap;
     }

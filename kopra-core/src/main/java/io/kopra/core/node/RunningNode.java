@@ -23,6 +23,7 @@ import io.kopra.core.membership.startup.RollbackGuard;
 import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.membership.startup.StartupCheck;
 import io.kopra.core.model.ClusterVersions;
+import io.kopra.core.model.KeyIds;
 import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Call;
@@ -131,7 +132,8 @@ final class RunningNode implements Membership.Host {
                         runtime.settings().timing(),
                         runtime.settings().capacity().minIdsPerFloorRise(),
                         procedures,
-                        runtime.clusterVersion()::isAtLeast));
+                        runtime.clusterVersion()::isAtLeast,
+                        keyId -> KeyIds.isRevoked(topology.getShardMap(), keyId)));
         listingCheckpoints = new HeaderCheckpoints(topology, replicas);
         membership = new Membership(
                 runtime,

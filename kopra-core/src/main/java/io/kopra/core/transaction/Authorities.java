@@ -79,13 +79,16 @@ public final class Authorities {
         return Authority.newBuilder()
                 .setGroupPrefix(isInsidePrefix ? claimed.getGroupPrefix() : caller.getGroupPrefix())
                 .setIsPrivileged(claimed.getIsPrivileged() && caller.getIsPrivileged())
+                .setKeyId(claimed.getKeyId())
                 .build();
     }
 
-    /** Returns what both may do. Both must have access to {@code groupId}, so the shorter prefix matches all that the longer does. */
+    /** Returns what both may do, with the key of {@code first}. Both must have access to {@code groupId}, so the shorter prefix matches all that the longer does. */
     static Authority intersectAuthorities(Authority first, Authority second, String groupId) {
         checkAccess(first, groupId);
         checkAccess(second, groupId);
-        return limitAuthority(second, first);
+        return limitAuthority(second, first).toBuilder()
+                .setKeyId(first.getKeyId())
+                .build();
     }
 }

@@ -146,6 +146,7 @@ final class ClusterRestores {
             Authority authority = Authority.newBuilder()
                     .setGroupPrefix(message.getGroupPrefix())
                     .setIsPrivileged(message.getIsPrivileged())
+                    .setKeyId(message.getKeyId())
                     .build();
             if (!message.hasDeadLetter()) {
                 Outbox.enqueueMessage(message.getUndelivered(), index, authority, entry);

@@ -50,6 +50,7 @@ public record EncodedExport(ExportedMessage envelope, int contentFieldNumber, By
 
     private static ExportedMessage.Builder createEnvelope(Authority authority) {
         return ExportedMessage.newBuilder()
+                .setKeyId(authority.getKeyId())
                 .setGroupPrefix(authority.getGroupPrefix())
                 .setIsPrivileged(authority.getIsPrivileged());
     }

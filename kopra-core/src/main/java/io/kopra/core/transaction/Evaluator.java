@@ -20,11 +20,13 @@ import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Delivery;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.runtime.ClusterVersionGate;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class Evaluator {
     static final RequestError RECEIVER_DELETED =
             KopraException.createError(ErrorCode.CONDITION_FAILED, "The receiving group is deleted");
+
+    private static final RequestError SENDER_REVOKED =
+            KopraException.createError(ErrorCode.PERMISSION_DENIED, "The key of the message's sender is revoked");
 
     private static final Response DELETION_UNFINISHED = Response.newBuilder()
             .setError(KopraException.createError(
@@ -49,13 +54,16 @@ public final class Evaluator {
     private final TransactionRecords transactionRecords;
     private final ActionExecutor actionExecutor;
     private final IntPredicate isVersionEnabled;
+    private final LongPredicate isKeyRevoked;
 
-    /** {@code isVersionEnabled} is {@link ClusterVersionGate#isAtLeast}. */
+    /** {@code isVersionEnabled} is {@link ClusterVersionGate#isAtLeast}. {@code isKeyRevoked} tests a key id, on any thread. */
     public Evaluator(
             NodeSettings.Timing timing,
             int minIdsPerFloorRise,
             ActiveProcedures procedures,
-            IntPredicate isVersionEnabled) {
+            IntPredicate isVersionEnabled,
+            LongPredicate isKeyRevoked) {
+        this.isKeyRevoked = isKeyRevoked;
         this.isVersionEnabled = isVersionEnabled;
         this.transactionRecords = new TransactionRecords(timing.deduplicationWindow(), minIdsPerFloorRise);
         this.actionExecutor = new ActionExecutor(procedures);
@@ -157,7 +165,7 @@ public final class Evaluator {
             case DEAD_LETTER_ERASURE ->
                 ErasureSteps.eraseDeadLetters(call.getDeadLetterErasure(), new EntryBuilder(context, call));
             case VALUE_INDEX_STEP -> ValueIndexBuilder.evaluateStep(new EntryBuilder(context, call));
-            case TIMER_FIRING -> TimerEditor.fireDueTimers(call, context);
+            case TIMER_FIRING -> TimerEditor.fireDueTimers(call, context, isKeyRevoked);
             case PLACEMENT_REFRESH -> throw new IllegalArgumentException("The leader handles PlacementRefresh itself");
         };
     }
@@ -209,11 +217,12 @@ public final class Evaluator {
         } else {
             try {
                 String groupId = call.getRequest().getGroupId();
-                ByteString result =
-                        actionExecutor.executeCommit(commit, groupId, Authorities.getAuthority(call), entry);
+                Authority authority = Authorities.getAuthority(call).toBuilder()
+                        .setKeyId(isVersionEnabled.test(ClusterVersions.RELEASE_0_7) ? call.getKeyId() : 0)
+                        .build();
+                ByteString result = actionExecutor.executeCommit(commit, groupId, authority, entry);
                 for (int index = 0; index < call.getEncodedWritesCount(); index++) {
-                    ActionExecutor.applyWrites(
-                            decodeWrites(call.getEncodedWrites(index)), Authorities.getAuthority(call), entry);
+                    ActionExecutor.applyWrites(decodeWrites(call.getEncodedWrites(index)), authority, entry);
                 }
                 finishAction(entry);
                 response.setResult(result);
@@ -335,6 +344,9 @@ public final class Evaluator {
         QueueMessage message = StoredMessages.parseMessage(
                 QueueMessage.parser(), delivery.getMessage().toByteString());
         RequestError error = context.state().getIsDeleted() ? RECEIVER_DELETED : refusal;
+        if (error == null && isKeyRevoked.test(delivery.getAuthority().getKeyId())) {
+            error = SENDER_REVOKED;
+        }
         if (error == null) {
             try {
                 actionExecutor.executeMessage(message, groupId, delivery.getAuthority(), entry);

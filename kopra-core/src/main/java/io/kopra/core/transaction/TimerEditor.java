@@ -19,6 +19,7 @@ import io.kopra.core.proto.Call;
 import io.kopra.core.proto.StoredTimer;
 import io.kopra.core.proto.TimerState;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * Adds the timer changes of one entry to it (journal/timers.md). A timer fires by moving to the outbox in one entry, with a new
@@ -57,7 +58,7 @@ final class TimerEditor {
     }
 
     /** Evaluates a {@code TimerFiring}. */
-    static Evaluation fireDueTimers(Call call, EvaluationContext context) {
+    static Evaluation fireDueTimers(Call call, EvaluationContext context, LongPredicate isKeyRevoked) {
         long confirmedMillis = call.getTimerFiring().getConfirmedMillis();
         long dueMillis = context.state().getTimers().getNextDueMillis();
         if (dueMillis == 0 || dueMillis > confirmedMillis) {
@@ -67,7 +68,7 @@ final class TimerEditor {
         }
         EntryBuilder entry = new EntryBuilder(context, call);
         TimerEditor editor = new TimerEditor(call.getRequest().getGroupId(), entry);
-        int firedCount = editor.moveToOutbox(confirmedMillis);
+        int firedCount = editor.moveToOutbox(confirmedMillis, isKeyRevoked);
         editor.finishEntry();
         Outbox.applyReceipts(call.getDeliveryReceiptsList(), entry);
         return entry.buildAppend(entry.createResponse()
@@ -155,8 +156,8 @@ final class TimerEditor {
         hasRemovedEarliestTimer |= !timer.getIsSuspended() && timer.getDueMillis() == state.getNextDueMillis();
     }
 
-    /** Enqueues the first timers that are due at {@code confirmedMillis}, by due time and then by key, and returns their count. */
-    private int moveToOutbox(long confirmedMillis) {
+    /** Enqueues the first timers that are due at {@code confirmedMillis}, by due time and then by key, and returns their count. It suspends those of a revoked key instead. */
+    private int moveToOutbox(long confirmedMillis, LongPredicate isKeyRevoked) {
         int firedCount = 0;
         int messageCount = 0;
         long byteCount = 0;
@@ -175,7 +176,14 @@ final class TimerEditor {
             entry.reserveBytes(timer.getMessage().size() + fieldCount * EncodedFields.HEAP_BYTES_PER_FIELD);
             QueueMessage message = addDefaultReceiver(TimerRows.parseMessage(timer), groupId);
             removeTimer(timerKey, timer);
-            Outbox.enqueueMessage(message, firedCount++, timer.getAuthority(), entry);
+            if (isKeyRevoked.test(timer.getAuthority().getKeyId())) {
+                StoredTimer suspendedTimer =
+                        timer.toBuilder().setIsSuspended(true).build();
+                layout.createPuts(timerKey, suspendedTimer).forEach(buffer::applyMutation);
+                summarizeTimer(suspendedTimer, state);
+            } else {
+                Outbox.enqueueMessage(message, firedCount++, timer.getAuthority(), entry);
+            }
             messageCount += message.getReceiverGroupIdsCount();
             byteCount += timer.getSerializedSize();
         }

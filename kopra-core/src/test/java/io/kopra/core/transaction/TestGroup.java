@@ -16,7 +16,9 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ClusterVersions;
+import io.kopra.core.model.KeyIds;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
@@ -52,6 +54,7 @@ public final class TestGroup implements RowReader {
     public EvaluationContext.Proposer proposer = new EvaluationContext.Proposer(0, 0, 0);
     public long wallMillis = START_MILLIS;
     public int clusterVersion = ClusterVersions.TIMERS;
+    public ShardMap shardMap = ShardMap.getDefaultInstance();
     public int readCount;
     public RuntimeException readFailure;
     public long reservedBytes;
@@ -77,7 +80,8 @@ public final class TestGroup implements RowReader {
                 NodeSettings.Timing.DEFAULT,
                 NodeSettings.Capacity.DEFAULT_IDS_PER_FLOOR_RISE,
                 new ActiveProcedures(_ -> Map.of(procedure.getName(), procedure), ProcedureState.getDefaultInstance()),
-                version -> version <= clusterVersion);
+                version -> version <= clusterVersion,
+                keyId -> KeyIds.isRevoked(shardMap, keyId));
     }
 
     public long getPosition() {

@@ -16,17 +16,23 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ConditionalWriteResult;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ExportGroup;
+import io.kopra.api.proto.ExportedMessage;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
+import io.kopra.api.proto.RevokedKey;
 import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.TimerChange;
 import io.kopra.api.proto.Writes;
+import io.kopra.core.model.ClusterVersions;
+import io.kopra.core.model.KeyIds;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Effects;
+import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.proto.OutboxMessage;
 import java.time.Instant;
 import java.util.List;
@@ -35,6 +41,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TimerEditorTest {
+    private static final String REVOKED_KEY_HASH = "f0123456".repeat(8);
+    private static final long REVOKED_KEY_ID = KeyIds.parseKeyId(REVOKED_KEY_HASH);
+    private static final long VALID_KEY_ID = 1;
+
     private final TestGroup group = new TestGroup(
             (transaction, argument) -> encodeText(String.valueOf(transaction.cancelCall(Key.fromBytes(argument)))));
 
@@ -282,6 +292,75 @@ class TimerEditorTest {
         });
         assertThat(cancelInProcedure("a")).isEqualTo("false");
         assertThat(group.log).flatMap(Effects::getMutationsList).noneMatch(RowSpace::isTimerMutation);
+    }
+
+    @Test
+    void timerOfARevokedKeyIsSuspendedUntilAnotherKeyResumesIt() {
+        group.clusterVersion = ClusterVersions.RELEASE_0_7;
+        submitWithKey(REVOKED_KEY_ID, createChanges(createSchedule("revoked", 10)));
+        submitWithKey(VALID_KEY_ID, createChanges(createSchedule("valid", 10)));
+        revokeKey();
+
+        assertThat(fireTimers(10)).isEqualTo(1);
+        assertThat(listOutbox()).map(TimerEditorTest::getArgument).containsExactly("valid");
+        assertThat(listTimers()).containsExactly("revoked@10 suspended");
+        assertThat(group.state.getTimers().getNextDueMillis()).isZero();
+
+        submitWithKey(VALID_KEY_ID, createChanges(TimerChanges.createResume(Key.fromText("revoked"))));
+        assertThat(fireTimers(10)).isEqualTo(1);
+        assertThat(listOutbox())
+                .map(message -> message.getAuthority().getKeyId())
+                .containsOnly(VALID_KEY_ID);
+    }
+
+    @Test
+    void messageOfARevokedKeyIsADeadLetterUntilAnotherKeyReplaysIt() {
+        group.clusterVersion = ClusterVersions.RELEASE_0_7;
+        commitChanges(createSchedule("a", 10));
+        submitWithKey(REVOKED_KEY_ID, TestCalls.createSend("a", List.of(GROUP_ID)));
+        revokeKey();
+        Call.Builder call = Call.newBuilder().setIsPrivileged(true);
+        call.getRequestBuilder().setGroupId(GROUP_ID);
+        call.getDeliveryBuilder()
+                .setSenderGroupId("sender")
+                .setSequence(MessageSequence.newBuilder().setPosition(1))
+                .setMessage(TestCalls.createDeliveredMessage("a"))
+                .setAuthority(listOutbox().getFirst().getAuthority());
+
+        assertThat(group.submitCall(call.build()).hasError()).isFalse();
+        assertThat(group.state.getDeadLetterCount()).isEqualTo(1);
+        assertThat(listTimers()).containsExactly("a@10");
+        assertThat(group.exportChunk(ExportGroup.getDefaultInstance()).getMessagesList())
+                .map(ExportedMessage::getKeyId)
+                .containsExactly(REVOKED_KEY_ID, REVOKED_KEY_ID);
+
+        CommitRequest.Builder replay = createCommit();
+        replay.getResolveDeadLetterBuilder()
+                .setDeadLetterId(group.listStoredRows(RowSpace.DEAD_LETTERS)
+                        .getFirst()
+                        .getKey()
+                        .substring(1));
+        submitWithKey(VALID_KEY_ID, replay);
+        assertThat(listTimers()).isEmpty();
+    }
+
+    @Test
+    void keyIsNotStoredBelowClusterVersion3() {
+        submitWithKey(REVOKED_KEY_ID, TestCalls.createSend("a", List.of(GROUP_ID)));
+
+        assertThat(listOutbox().getFirst().getAuthority().getKeyId()).isZero();
+    }
+
+    private void revokeKey() {
+        group.shardMap = ShardMap.newBuilder()
+                .addRevokedKeys(RevokedKey.newBuilder().setKeyHash(REVOKED_KEY_HASH))
+                .build();
+    }
+
+    private void submitWithKey(long keyId, CommitRequest.Builder commit) {
+        Response response =
+                group.submitCall(createCall(commit).toBuilder().setKeyId(keyId).build());
+        assertThat(response.hasError()).as("%s", response).isFalse();
     }
 
     @Test

@@ -36,6 +36,8 @@ final class PeerConnection extends FramedStream {
     /** A connection on another thread is not read while this many of its bytes wait for the event loop. */
     static final long MAX_QUEUED_BYTES = 2 << 20;
 
+    static final String REVOKED_CAUSE = "the peer's certificate is revoked";
+
     /** Added to each frame's size, so that the limit also bounds the number of small frames. */
     private static final int FRAME_OVERHEAD_BYTES = 1024;
 
@@ -94,6 +96,10 @@ final class PeerConnection extends FramedStream {
 
     long getTransferredBytes() {
         return transferredBytes;
+    }
+
+    boolean isRevoked() {
+        return credential != null && credential.isRevoked();
     }
 
     void setListener(Listener newListener) {

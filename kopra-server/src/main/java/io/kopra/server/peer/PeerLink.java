@@ -147,6 +147,10 @@ final class PeerLink {
             dialPeer();
             return;
         }
+        if (connection.isRevoked()) {
+            connection.closeStream(PeerConnection.REVOKED_CAUSE);
+            return;
+        }
         for (Frame frame; connection.getChannel().isWritable() && (frame = pollFrame()) != null; ) {
             int frameBytes = lane == Lane.BULK ? frame.getSerializedSize() : 0;
             writingBytes.addAndGet(frameBytes);

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ public final class PeerNetwork implements Network {
     private final Set<PeerLink> recentlyUsedLinks = new HashSet<>();
     private final List<PeerLink> unflushedLinks = new ArrayList<>();
     private long lastIdleCheckNanos = System.nanoTime();
+    private volatile BiConsumer<Channel, Credential> dialedSocketListener = (_, _) -> {};
 
     public PeerNetwork(
             Reactor reactor,
@@ -72,6 +74,11 @@ public final class PeerNetwork implements Network {
                 },
                 receiver.clusterId());
         this.counters = counters;
+    }
+
+    /** {@code listener} runs on the handshake thread, before a link sends anything on a socket that it has opened. */
+    public void setDialedSocketListener(BiConsumer<Channel, Credential> listener) {
+        dialedSocketListener = listener;
     }
 
     @Override
@@ -177,7 +184,14 @@ public final class PeerNetwork implements Network {
     }
 
     void connectPeer(PeerConnection connection, String address, PeerDialer.ConnectListener listener) {
-        dialer.connectPeer(connection, address, ioThreads.getHandshakeThread(), listener);
+        dialer.connectPeer(connection, address, ioThreads.getHandshakeThread(), (credential, expiryMillis) -> {
+            dialedSocketListener.accept(connection.getChannel(), credential);
+            if (credential.isRevoked()) {
+                connection.closeStream(PeerConnection.REVOKED_CAUSE);
+            } else {
+                listener.handleConnected(credential, expiryMillis);
+            }
+        });
     }
 
     StreamHello createHello(String address, Lane lane) {

@@ -32,7 +32,7 @@ public record JarStore(KopraClient client, Duration requestTimeout) {
     /** For all jars of one version. */
     public static final int MAX_VERSION_BYTES = 64 << 20;
 
-    private static final String INDEX_GROUP_ID = Shards.JAR_GROUP_PREFIX + "index";
+    private static final String INDEX_GROUP_ID = Shards.JAR_INDEX_GROUP_ID;
     private static final int MAX_DELETED_JARS = 100;
     private static final int CHUNK_BYTES = 512 << 10;
     private static final int MAX_IN_FLIGHT_CHUNKS = 8;

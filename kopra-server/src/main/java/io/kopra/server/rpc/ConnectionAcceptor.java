@@ -111,7 +111,9 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
         socket.pipeline().addLast(new ProtocolDetector(tls, new ProtocolDetector.Listener() {
             @Override
             public void acceptGrpc(Channel channel, Credential credential) {
-                revocations.addSocket(channel, credential);
+                if (!revocations.tryAddAcceptedSocket(channel, credential)) {
+                    return;
+                }
                 if (grpcConnections.tryAddSocket(channel, credential)) {
                     IoThreads.detachChannel(channel, () -> context.fireChannelRead(channel));
                 } else {
@@ -121,8 +123,9 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
 
             @Override
             public void acceptStream(Channel channel, Credential credential, StreamHello hello) {
-                revocations.addSocket(channel, credential);
-                streams.acceptStream(channel, credential, hello);
+                if (revocations.tryAddAcceptedSocket(channel, credential)) {
+                    streams.acceptStream(channel, credential, hello);
+                }
             }
         }));
         var _ = context.channel().eventLoop().register(socket);

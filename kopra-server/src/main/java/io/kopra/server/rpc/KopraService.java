@@ -90,6 +90,10 @@ public final class KopraService {
         return reactor;
     }
 
+    boolean isRunning() {
+        return isRunning.getAsBoolean();
+    }
+
     ShardMap getShardMap() {
         return shardMap.get();
     }

@@ -274,6 +274,7 @@ public final class RequestQueue {
             return call.setClockEvidence(clockEvidence)
                     .setConnectionId(connection.getId())
                     .setCertificateId(flow.certificateId())
+                    .setKeyId(connection.getCredential().getKeyId())
                     .setGroupPrefix(identity.groupPrefix())
                     .setIsPrivileged(identity.hasRole(Identity.Role.ADMIN))
                     .build();

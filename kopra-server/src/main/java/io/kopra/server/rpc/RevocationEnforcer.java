@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
 
-/** Ends the access of the keys that are revoked. Only the handshake thread calls it. */
+/** Ends the access of the keys that are revoked, on accepted and dialed sockets. Only the handshake thread calls it. */
 final class RevocationEnforcer {
     static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
@@ -27,10 +27,31 @@ final class RevocationEnforcer {
     /** A socket's own thread removes it. */
     private final Map<Channel, Credential> credentialsBySocket = new ConcurrentHashMap<>();
 
+    private final KopraService node;
     private Set<String> revokedKeyHashes = Set.of();
+    private volatile long enforcedMapVersion;
 
-    RevocationEnforcer(Supplier<Set<String>> keyHashReader) {
+    RevocationEnforcer(Supplier<Set<String>> keyHashReader, KopraService node) {
         this.keyHashReader = keyHashReader;
+        this.node = node;
+    }
+
+    /** Any thread may call this. */
+    long getEnforcedMapVersion() {
+        return enforcedMapVersion;
+    }
+
+    /**
+     * Returns false if it has closed {@code socket}. A node that does not run may have missed an unrevocation, so it gives no final
+     * refusal, and the caller tries another node.
+     */
+    boolean tryAddAcceptedSocket(Channel socket, Credential credential) {
+        addSocket(socket, credential);
+        if (credential.isRevoked() && !node.isRunning()) {
+            var _ = socket.close();
+            return false;
+        }
+        return true;
     }
 
     void addSocket(Channel socket, Credential credential) {
@@ -41,11 +62,14 @@ final class RevocationEnforcer {
     }
 
     void closeRevokedSockets() {
+        // The keys are read second, so they are those of this version or a later one.
+        long mapVersion = node.getShardMap().getVersion();
         Set<String> keyHashes = keyHashReader.get();
         if (!keyHashes.equals(revokedKeyHashes)) {
             revokedKeyHashes = keyHashes;
             credentialsBySocket.forEach(this::closeIfRevoked);
         }
+        enforcedMapVersion = mapVersion;
     }
 
     /** The close skips the handler of gRPC, which would let the open calls continue. */

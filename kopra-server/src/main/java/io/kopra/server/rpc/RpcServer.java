@@ -73,6 +73,7 @@ public final class RpcServer {
     private final Server server;
     private final StalledStreamEvictor evictor;
     private final Future<?> evictionTimer;
+    private final RevocationEnforcer revocations;
     private final Future<?> revocationTimer;
 
     /** Listens at once. {@code sslContext} is null for plaintext, where every caller has every permission. */
@@ -88,7 +89,8 @@ public final class RpcServer {
         connectionLimiter = new ConnectionLimiter(limits);
         evictor = new StalledStreamEvictor(services.kopra());
         grpcConnections = new GrpcConnections(services.kopra(), connectionLimiter, evictor);
-        RevocationEnforcer revocations = new RevocationEnforcer(services.revokedKeyHashes());
+        revocations = new RevocationEnforcer(services.revokedKeyHashes(), services.kopra());
+        services.peers().setDialedSocketListener(revocations::addSocket);
         acceptor = new ConnectionAcceptor(
                 sslContext,
                 connectionLimiter,
@@ -205,6 +207,11 @@ public final class RpcServer {
     /** Makes gRPC clients use another node for their next calls. The port stays open for peers. */
     public void drainGrpcConnections() {
         grpcConnections.drainConnections();
+    }
+
+    /** Returns the version of the newest shard map whose revoked keys every connection refuses. */
+    public long getRevocationMapVersion() {
+        return revocations.getEnforcedMapVersion();
     }
 
     public long getFailedHandshakeCount() {

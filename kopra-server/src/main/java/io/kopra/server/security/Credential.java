@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import io.grpc.Status;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.core.model.KeyIds;
 import io.kopra.server.security.Identity.Role;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateParsingException;
@@ -24,6 +25,8 @@ public final class Credential {
     /** For a node without TLS, where every caller has every permission. */
     public static final Credential INSECURE = new Credential(Identity.NODE, 0, Long.MAX_VALUE, null, null);
 
+    public static final String REVOKED_DESCRIPTION = "The connection's certificate is revoked";
+
     private static final Duration MAX_HANDSHAKE_DURATION = Duration.ofSeconds(20);
 
     /** Exactly one of the two is null. */
@@ -33,6 +36,7 @@ public final class Credential {
     private final long certificateId;
     private final long expiryMillis;
     private final String keyHash;
+    private final long keyId;
     private final String description;
     private volatile boolean isRevoked;
 
@@ -43,6 +47,7 @@ public final class Credential {
             @Nullable String invalidReason,
             @Nullable X509Certificate certificate) {
         keyHash = certificate == null ? "" : hashPublicKey(certificate);
+        keyId = certificate == null ? 0 : KeyIds.parseKeyId(keyHash);
         description = certificate == null
                 ? "subject=none"
                 : "subject=%s, serial=%x, keyHash=%s"
@@ -91,6 +96,11 @@ public final class Credential {
         return certificateId;
     }
 
+    /** Returns the same number for each certificate with this key, or 0 if there is none. */
+    public long getKeyId() {
+        return keyId;
+    }
+
     /** Returns what identifies a certificate and its renewals in a revocation. */
     public static String hashPublicKey(X509Certificate certificate) {
         return Hashing.sha256()
@@ -103,6 +113,10 @@ public final class Credential {
         if (revokedKeyHashes.contains(keyHash)) {
             isRevoked = true;
         }
+        return isRevoked;
+    }
+
+    public boolean isRevoked() {
         return isRevoked;
     }
 
@@ -123,7 +137,7 @@ public final class Credential {
             return Status.UNAUTHENTICATED.withDescription(invalidReason);
         }
         if (isRevoked) {
-            return Status.PERMISSION_DENIED.withDescription("The connection's certificate is revoked");
+            return Status.PERMISSION_DENIED.withDescription(REVOKED_DESCRIPTION);
         }
         if (!identity.hasRole(role)) {
             return Status.PERMISSION_DENIED.withDescription("%s requires role %s, and the certificate has role %s"

@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.CallOptions;
 import io.grpc.stub.ClientCalls;
+import io.kopra.api.proto.AdminGrpc;
+import io.kopra.api.proto.GetStatusRequest;
 import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.StreamKind;
+import io.kopra.client.config.PemFiles;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.Network;
 import io.kopra.core.proto.Frame;
@@ -18,6 +21,7 @@ import io.kopra.server.StubServer;
 import io.kopra.server.TestStream;
 import io.kopra.server.reactor.Priority;
 import io.kopra.server.security.CertificateAuthority;
+import io.kopra.server.security.Credential;
 import io.kopra.server.security.NodeTls;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,6 +29,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,6 +52,7 @@ class PeerNetworkTest {
 
     private CertificateAuthority authority;
     private NodeTls tls;
+    private Path nodeCertificate;
     private StubServer sender;
     private StubServer receiver;
 
@@ -58,6 +64,7 @@ class PeerNetworkTest {
                 authority.issueNodeCertificate(
                         "node", List.of("peer.invalid", "caller.invalid", "127.0.0.1"), validity),
                 PEER_ADDRESS);
+        nodeCertificate = CertificateAuthority.getTlsFiles(directory, "node").certificate();
         String senderAddress = TestPorts.reserveAddress();
         receiver = new StubServer(
                 TestPorts.reserveAddress(),
@@ -104,6 +111,44 @@ class PeerNetworkTest {
                 "the frame is dropped or delivered",
                 () -> getTotal(sender, "dropped_frames") + receiver.frames.size() == 1);
         assertThat(receiver.frames).isEmpty();
+    }
+
+    @Test
+    void sendsNothingToANodeWhoseKeyIsRevoked() throws Exception {
+        sendFrame(Lane.BULK, createFrame(1).build());
+        takeNext(receiver.frames);
+
+        revokeNodeKey(sender);
+        for (Lane lane : List.of(Lane.BULK, Lane.CONTROL)) {
+            long droppedCount = getTotal(sender, "dropped_frames");
+            sendFrame(lane, createFrame(2).build());
+            waitUntil(
+                    "the frame is dropped or delivered",
+                    () -> getTotal(sender, "dropped_frames") + receiver.frames.size() > droppedCount);
+        }
+
+        assertThat(receiver.frames).isEmpty();
+    }
+
+    @Test
+    void onlyARunningNodeGivesARevokedKeyAFinalRefusal() throws Exception {
+        revokeNodeKey(receiver);
+
+        assertThatThrownBy(this::fetchReceiverStatus).hasMessageContainingAll("PERMISSION_DENIED", "revoked");
+        receiver.isRunning = false;
+        assertThatThrownBy(this::fetchReceiverStatus).hasMessageContaining("UNAVAILABLE");
+    }
+
+    private void fetchReceiverStatus() {
+        var _ = AdminGrpc.newBlockingStub(receiver.openChannel(tls.getContexts().client()))
+                .getStatus(GetStatusRequest.getDefaultInstance());
+    }
+
+    private void revokeNodeKey(StubServer server) throws Exception {
+        server.revokedKeyHashes = Set.of(Credential.hashPublicKey(PemFiles.readCertificates(nodeCertificate)[0]));
+        long mapVersion = server.shardMap.getVersion() + 1;
+        server.shardMap = server.shardMap.toBuilder().setVersion(mapVersion).build();
+        waitUntil("the revocation is enforced", () -> server.rpcServer.getRevocationMapVersion() == mapVersion);
     }
 
     @Test

@@ -28,6 +28,8 @@ call is counted, so a slow message never became a dead letter. `SupervisedProced
 monitor or a `Lock`, in a static initializer, or below a frame of `java.util.concurrent`. Shared state that a procedure changes between reads without any of those is not protected. It is also a
 data race between calls. State that a jar keeps in the JDK, such as a system property, outlives its class loader.
 
+**It caused two regressions:** [reloaded_jar_fails_later_calls](reloaded_jar_fails_later_calls.md) and [refused_read_ends_child_process](refused_read_ends_child_process.md).
+
 **Cost.** After a stop, the version's calls run in a child for at least a second, and then in cold code. A call that has timed out uses a second more. Constructors and static
 initializers run again. A cancelled call can hold its snapshot for two minutes while it loads classes.
 

@@ -28,7 +28,10 @@ public final class CallControl {
         this.writeReserver = writeReserver;
     }
 
-    /** Precedes the copying of the call's writes and result. Throws {@link LargeJobException} if the call must wait for memory. */
+    /**
+     * Precedes the copying of the call's writes and result, and reads that must not be refused. Throws {@link LargeJobException}
+     * if the call must wait for memory.
+     */
     public void reserveWriteBytes(long byteCount) {
         writeReserver.accept(byteCount);
     }

@@ -14,6 +14,9 @@ public interface ControlledProcedure extends Procedure {
      */
     ByteString executeCall(Transaction transaction, ByteString argument, CallControl control);
 
+    /** Returns the size of the reads for which a call must have memory before it starts, or 0. */
+    long getReservedReadBytes();
+
     /** Returns whether the procedure has lately harmed this node, so that its peers must suspect every call of it. */
     boolean isQuarantined();
 

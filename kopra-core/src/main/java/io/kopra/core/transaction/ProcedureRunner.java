@@ -47,6 +47,9 @@ final class ProcedureRunner {
                     .setIsRetryable(true)
                     .build());
         }
+        if (procedure instanceof ControlledProcedure controlled) {
+            control.reserveWriteBytes(controlled.getReservedReadBytes());
+        }
         FailureRecordingReader rows = new FailureRecordingReader(userRows);
         BufferedTransaction transaction = new BufferedTransaction(
                 groupId,

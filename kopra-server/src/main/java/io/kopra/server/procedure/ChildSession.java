@@ -232,11 +232,18 @@ final class ChildSession implements RowReader, TimerReader {
         }
     }
 
-    /** The node closes the connection after a failed read, so the session runs no further call. */
+    /**
+     * Answers a failed read with an abort if the process exits, and else with a failure. The node then closes the connection, so
+     * the session runs no further call.
+     */
     private KopraException stopCall(KopraException failure) {
         if (CriticalSections.isInCriticalSection()) {
+            sendEvent(createAbort(ErrorCode.OVERLOADED, "A read has failed in a critical section"));
             exitProcess.run();
         }
+        sendEvent(IsolatedEvent.newBuilder()
+                .setFailure(IsolatedFailure.getDefaultInstance())
+                .build());
         return failure;
     }
 }

@@ -18,6 +18,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Timer;
 import io.kopra.api.proto.TimerChange;
 import io.kopra.api.proto.Writes;
+import io.kopra.core.execution.LargeJobException;
 import io.kopra.core.proto.IsolatedCall;
 import io.kopra.core.proto.IsolatedEvent;
 import io.kopra.core.proto.IsolatedFailure;
@@ -62,6 +63,9 @@ final class IsolatedRunner {
         default void startAttempt() {}
 
         default void finishAttempt() {}
+
+        /** Says that the process exits because a read was refused for memory in a critical section. */
+        default void recordCriticalRefusal() {}
     }
 
     /** The throwable of a procedure in a child process. */
@@ -253,7 +257,7 @@ final class IsolatedRunner {
                 IsolatedEvent event = connection.receiveMessage(IsolatedEvent.parser());
                 switch (event.getKindCase()) {
                     case KIND_NOT_SET -> {}
-                    case READ -> serveRead(event.getRead(), transaction, connection);
+                    case READ -> serveRead(event.getRead(), transaction, connection, listener);
                     case FAILURE -> throw decodeFailure(event.getFailure());
                     case ABORT ->
                         throw new ProcedureAbortedException(
@@ -279,7 +283,8 @@ final class IsolatedRunner {
         }
     }
 
-    private static void serveRead(ReadRequest read, Transaction transaction, CallConnection connection)
+    private static void serveRead(
+            ReadRequest read, Transaction transaction, CallConnection connection, AttemptListener listener)
             throws IOException {
         Response.Builder response = Response.newBuilder();
         try {
@@ -290,12 +295,24 @@ final class IsolatedRunner {
                 connection.sendMessage(Response.newBuilder()
                         .setError(KopraException.createError(ErrorCode.UNAVAILABLE, "A read has ended the call"))
                         .build());
+                if (failure instanceof LargeJobException
+                        && receiveNonEmptyEvent(connection).hasAbort()) {
+                    listener.recordCriticalRefusal();
+                }
             } catch (IOException _) {
                 // The outcome of the call is the read's failure, whatever has happened to the child.
             }
             throw failure;
         }
         connection.sendMessage(response.build());
+    }
+
+    private static IsolatedEvent receiveNonEmptyEvent(CallConnection connection) throws IOException {
+        IsolatedEvent event;
+        do {
+            event = connection.receiveMessage(IsolatedEvent.parser());
+        } while (event.getKindCase() == IsolatedEvent.KindCase.KIND_NOT_SET);
+        return event;
     }
 
     private static QueryResult executeQuery(Query query, Transaction transaction) {

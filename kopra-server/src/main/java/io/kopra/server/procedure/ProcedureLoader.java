@@ -2,6 +2,7 @@ package io.kopra.server.procedure;
 
 import io.kopra.api.Procedure;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -15,8 +16,8 @@ import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the jars of one version into the node, and again after their {@link ProcedureInstances} have been discarded. While it
- * has none, the version's calls run in a child process. Thread-safe.
+ * Loads the jars of one version into the node, and again after their {@link ProcedureInstances} have been discarded and
+ * garbage collected. While it has none, the version's calls run in a child process. Thread-safe.
  */
 final class ProcedureLoader {
     private static final Logger LOGGER = Logger.getLogger(ProcedureLoader.class.getPackageName());
@@ -24,6 +25,9 @@ final class ProcedureLoader {
 
     /** The delay doubles up to this, for a version whose calls are stopped regularly. It is reset after twice as long without a stop. */
     private static final Duration MAX_RELOAD_DELAY = Duration.ofMinutes(5);
+
+    /** Bounds the pauses for a class loader that stays reachable. The JVM's own collections may still free it later. */
+    private static final int MAX_FORCED_COLLECTIONS = 4;
 
     private final List<Path> jars;
     private final DiscardedLoaders discardedLoaders;
@@ -35,6 +39,10 @@ final class ProcedureLoader {
 
     private volatile @Nullable ProcedureInstances instances;
     private volatile @Nullable String problem;
+    private volatile WeakReference<ClassLoader> lastClassLoader = new WeakReference<>(null);
+
+    /** Since {@link #lastClassLoader} was created. Only {@link #reloader} uses it. */
+    private int forcedCollectionCount;
 
     // Guarded by this.
     private @Nullable ClassLoader classLoader;
@@ -60,6 +68,7 @@ final class ProcedureLoader {
     /** Returns the procedures by name, with the built-in ones. */
     Map<String, Procedure> loadProcedures() throws IOException {
         ClassLoader loader = Procedures.createClassLoader(jars);
+        lastClassLoader = new WeakReference<>(loader);
         try {
             Map<String, Procedure> procedures = Procedures.loadProcedures(loader);
             publishProcedures(loader, procedures);
@@ -119,18 +128,32 @@ final class ProcedureLoader {
 
     private void reloadProcedures() {
         try {
-            if (discardedLoaders.admitLoader()) {
+            if (tryCollectLastLoader() && discardedLoaders.admitLoader()) {
+                forcedCollectionCount = 0;
                 var _ = loadProcedures();
                 return;
             }
             problem =
                     "runs procedures in a child process, because earlier copies of their classes are still in the heap."
-                            + " A procedure may have left a thread running. Restart the node";
+                            + " A procedure may have left a thread running, or registered an object with the JDK."
+                            + " Restart the node";
         } catch (Throwable failure) {
             // The static initializers of a jar may throw any Error.
             problem = "runs procedures in a child process, because their jars did not load again: " + failure;
         }
         scheduleReload();
+    }
+
+    /**
+     * Returns whether no object of the last copy of the jars is left. One that is registered with the JDK, such as a security
+     * provider or an MBean, would serve the calls of a new copy, or fail its initializers.
+     */
+    private boolean tryCollectLastLoader() {
+        if (!lastClassLoader.refersTo(null) && forcedCollectionCount < MAX_FORCED_COLLECTIONS) {
+            forcedCollectionCount++;
+            System.gc();
+        }
+        return lastClassLoader.refersTo(null);
     }
 
     /** Running calls finish with the instances that they have. */

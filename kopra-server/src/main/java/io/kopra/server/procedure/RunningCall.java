@@ -66,6 +66,7 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
     private final CallControl control;
     private final MemoryLimits memoryLimits;
     private final Runnable onUnstoppable;
+    private final Runnable onCriticalRefusal;
     private final ClassLoadingActivity classLoading = ClassLoadingActivity.getCurrentActivity();
     private final AtomicBoolean hasInterrupter = new AtomicBoolean();
 
@@ -96,13 +97,19 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
 
     /**
      * The caller must call {@link #finishCall} on the same thread. {@code onUnstoppable} runs on another thread if the call
-     * ignores its cancellation.
+     * ignores its cancellation. {@code onCriticalRefusal} runs if a read is refused for memory in a critical section.
      */
-    RunningCall(Transaction transaction, CallControl control, MemoryLimits memoryLimits, Runnable onUnstoppable) {
+    RunningCall(
+            Transaction transaction,
+            CallControl control,
+            MemoryLimits memoryLimits,
+            Runnable onUnstoppable,
+            Runnable onCriticalRefusal) {
         this.transaction = transaction;
         this.control = control;
         this.memoryLimits = memoryLimits;
         this.onUnstoppable = onUnstoppable;
+        this.onCriticalRefusal = onCriticalRefusal;
     }
 
     static @Nullable RunningCall findCurrentCall() {
@@ -169,6 +176,11 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
     @Override
     public synchronized void finishAttempt() {
         isRunningInChild = false;
+    }
+
+    @Override
+    public void recordCriticalRefusal() {
+        onCriticalRefusal.run();
     }
 
     void countIteration() {
@@ -333,6 +345,7 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
             // This is routine under load, and any read may throw. Only shared state that is being changed is at risk.
             if (instances != null && CriticalSections.isInCriticalSection()) {
                 discardInstances("A call had to wait for memory while it held a lock");
+                recordCriticalRefusal();
             }
             throw e;
         } finally {

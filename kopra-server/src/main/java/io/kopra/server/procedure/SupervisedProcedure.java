@@ -32,6 +32,7 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
     private final IsolatedRunner isolatedRunner;
     private final ProcedureMetrics metrics;
     private final Semaphore callPermits = new Semaphore(MAX_CONCURRENT_CALLS);
+    private final ReadReservation readReservation = new ReadReservation(System::nanoTime);
 
     /** Null for the node's own procedures: they never exit, and the limits on arguments and reads bound their memory. */
     private final @Nullable Quarantine quarantine;
@@ -74,6 +75,11 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
     }
 
     @Override
+    public long getReservedReadBytes() {
+        return readReservation.getBytes();
+    }
+
+    @Override
     public boolean isQuarantined() {
         return quarantine != null && quarantine.isActive();
     }
@@ -105,8 +111,13 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
                     ErrorCode.OVERLOADED,
                     "%d earlier calls of procedure '%s' have not returned".formatted(MAX_CONCURRENT_CALLS, getName()));
         }
-        RunningCall call =
-                new RunningCall(transaction, control, memoryLimits, () -> recordFault("A cancelled call did not end"));
+        long reservedBytes = readReservation.getBytes();
+        RunningCall call = new RunningCall(
+                transaction,
+                control,
+                memoryLimits,
+                () -> recordFault("A cancelled call did not end"),
+                () -> readReservation.increaseBytes(reservedBytes));
         try {
             boolean mustIsolate = (quarantine != null && (!quarantine.admitCall() || control.isSuspected()))
                     || argument.size() > memoryLimits.getMaxArgumentBytes();

@@ -24,6 +24,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
+import java.security.Security;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +71,7 @@ class CallIsolationTest {
     @AfterEach
     void stopChildProcesses() throws IOException {
         readReleased.countDown();
+        Security.removeProvider(StatefulProcedure.NAME);
         procedures.close();
     }
 
@@ -83,6 +85,25 @@ class CallIsolationTest {
                 "the node has loaded the jar again",
                 () -> executeCall("", false).pid() == OWN_PID);
         assertThat(executeCall("fill", false)).isEqualTo(new Result(OWN_PID, TABLE_SIZE));
+    }
+
+    @Test
+    void loadsAJarAgainOnlyAfterTheJdkHasReleasedItsObjects() throws Exception {
+        assertThat(executeCall("use-provider", false).pid()).isEqualTo(OWN_PID);
+
+        assertThatThrownBy(() -> executeCall("fill-with-garbage", false))
+                .isInstanceOf(IsolationRequiredException.class);
+
+        waitUntil("the node reports the cause", () -> {
+            assertThat(executeCall("use-provider", false).pid()).isNotEqualTo(OWN_PID);
+            return procedures.findProblem().orElse("").contains("registered an object with the JDK");
+        });
+        Security.removeProvider(StatefulProcedure.NAME);
+        waitUntil("the node has loaded the jar again", () -> {
+            System.gc();
+            return executeCall("use-provider", false).pid() == OWN_PID;
+        });
+        assertThat(procedures.findProblem()).isEmpty();
     }
 
     @ParameterizedTest
@@ -130,10 +151,12 @@ class CallIsolationTest {
             waitUntil(
                     "the node has loaded the jar", () -> executeCall("", false).pid() == OWN_PID);
             long pid = executeCall("", isSuspected).pid();
+            long reservedBytes = procedure.getReservedReadBytes();
 
             assertThatThrownBy(() -> executeCall(action, new CallControl(isSuspected), CallIsolationTest::refuseRead))
                     .isInstanceOf(LargeJobException.class);
 
+            assertThat(procedure.getReservedReadBytes()).isGreaterThan(reservedBytes);
             waitUntilExited(pid);
             assertThat(executeCall("", isSuspected).tableSize()).isZero();
         }
@@ -149,6 +172,7 @@ class CallIsolationTest {
                 .isInstanceOf(LargeJobException.class);
 
         assertThat(executeCall("", isSuspected)).isEqualTo(new Result(pid, 1));
+        assertThat(procedure.getReservedReadBytes()).isZero();
     }
 
     @Test

@@ -10,6 +10,8 @@ import io.kopra.api.Transaction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.Provider;
+import java.security.Security;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +61,14 @@ public final class StatefulProcedure implements Procedure {
         static final int VALUE = Integer.parseInt("no digits");
 
         private FailingInitializer() {}
+    }
+
+    static final class JarProvider extends Provider {
+        private static final long serialVersionUID = 1L;
+
+        JarProvider() {
+            super(NAME, "1", "A provider of a procedure jar");
+        }
     }
 
     static Path writeJar(Path directory) throws IOException {
@@ -128,6 +138,12 @@ public final class StatefulProcedure implements Procedure {
             case "await-table" -> {
                 transaction.getValue(KEY);
                 tableFilled.await();
+            }
+            case "use-provider" -> {
+                Security.addProvider(new JarProvider());
+                if (!(Security.getProvider(NAME) instanceof JarProvider)) {
+                    throw new IllegalStateException("The JDK has the provider of another class loader");
+                }
             }
             case "read" -> transaction.getValue(KEY);
             case "use-thread-locals" -> {

@@ -113,7 +113,7 @@ public final class ProcedureDeployer {
             throw new CommandException(
                     "PROCEDURE_REMOVED",
                     ("The version lacks the active procedures %s, so their calls would fail and their queued messages would become"
-                                    + " dead letters. Pass --allow-removal to activate it")
+                                    + " dead letters, unless a built-in procedure has that name. Pass --allow-removal to activate it")
                             .formatted(removedNames));
         }
     }

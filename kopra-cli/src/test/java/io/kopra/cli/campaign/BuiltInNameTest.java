@@ -31,6 +31,9 @@ class BuiltInNameTest {
             assertThat(transaction.getWrites().getMutations(0).getDelete().toStringUtf8())
                     .isEqualTo("row");
             assertThat(replaced.listNames()).isEqualTo(builtIn.listNames());
+            assertThat(builtIn.listNamesAfter(replaced)).isNotEmpty().doesNotContain(BUILT_IN_NAME);
+            assertThat(replaced.listNamesAfter(replaced)).isEqualTo(builtIn.listNames());
+            assertThat(replaced.listNamesAfter(builtIn)).isEqualTo(builtIn.listNames());
         }
     }
 

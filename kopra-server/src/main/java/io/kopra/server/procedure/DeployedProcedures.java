@@ -126,7 +126,7 @@ public final class DeployedProcedures implements ProcedureSource, Closeable {
     public synchronized CompletableFuture<List<String>> prepareVersion(List<String> jarHashes) {
         ProcedureVersions.validateJarHashes(jarHashes);
         if (jarHashes.isEmpty()) {
-            return CompletableFuture.completedFuture(configuredProcedures.listNames());
+            return CompletableFuture.completedFuture(listPreparedNames(configuredProcedures));
         }
         if (versionsByHashes.size() >= MAX_LOADED_VERSIONS && !versionsByHashes.containsKey(jarHashes)) {
             throw new KopraException(
@@ -144,7 +144,12 @@ public final class DeployedProcedures implements ProcedureSource, Closeable {
         versionsByHashes.remove(jarHashes, failedLoad);
         Version version = startLoad(jarHashes, /* isVerified= */ false);
         version.setRetention(PREPARED_RETENTION);
-        return version.procedures.thenApply(Procedures::listNames);
+        return version.procedures.thenApply(this::listPreparedNames);
+    }
+
+    /** Omits a built-in procedure that would receive the calls of an active jar's, so that the command sees a removal. */
+    private List<String> listPreparedNames(Procedures prepared) {
+        return prepared.listNamesAfter(findActiveProcedures().orElse(prepared));
     }
 
     /** Returns why calls may fail on this node. */

@@ -49,6 +49,7 @@ import java.util.Enumeration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.Manifest;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,9 @@ final class InstrumentingClassLoader extends URLClassLoader {
     private static final ClassFile CLASS_FILES =
             ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS, ClassFile.ShortJumpsOption.FAIL_ON_SHORT_JUMPS);
 
+    /** The classes that this loader has tried to define. */
+    private final Set<String> attemptedClassNames = ConcurrentHashMap.newKeySet();
+
     InstrumentingClassLoader(List<URL> jars, ClassLoader parent) {
         super(jars.toArray(URL[]::new), parent);
     }
@@ -96,7 +100,7 @@ final class InstrumentingClassLoader extends URLClassLoader {
                 return loadedClass;
             }
             ClassLoadingActivity activity = ClassLoadingActivity.getCurrentActivity();
-            activity.startLoading();
+            long initialBytes = activity.getOtherAllocatedBytes();
             try {
                 Class<?> newClass = loadNewClass(name, resolve);
                 if (equals(newClass.getClassLoader())) {
@@ -104,7 +108,7 @@ final class InstrumentingClassLoader extends URLClassLoader {
                 }
                 return newClass;
             } finally {
-                activity.finishLoading();
+                activity.excludeAllocationsSince(initialBytes);
             }
         }
     }
@@ -190,7 +194,21 @@ final class InstrumentingClassLoader extends URLClassLoader {
         return defineInstrumentedClass(name, url);
     }
 
+    /** Only the first attempt for a class is exempt from the timeout, since a loop can repeat a lookup or a failure without end. */
     private Class<?> defineInstrumentedClass(String name, URL url) throws ClassNotFoundException {
+        if (!attemptedClassNames.add(name)) {
+            return readAndDefineClass(name, url);
+        }
+        ClassLoadingActivity activity = ClassLoadingActivity.getCurrentActivity();
+        activity.startLoading();
+        try {
+            return readAndDefineClass(name, url);
+        } finally {
+            activity.finishLoading();
+        }
+    }
+
+    private Class<?> readAndDefineClass(String name, URL url) throws ClassNotFoundException {
         try {
             byte[] bytes = instrumentClass(Resources.toByteArray(url));
             if (!(url.openConnection() instanceof JarURLConnection jar)) {

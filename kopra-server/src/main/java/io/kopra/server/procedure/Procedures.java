@@ -175,6 +175,18 @@ public final class Procedures implements Closeable {
         return proceduresByName.keySet().stream().sorted().toList();
     }
 
+    /** Returns the sorted names, except those of the built-in procedures that a jar of {@code previous} replaces. */
+    public List<String> listNamesAfter(Procedures previous) {
+        return listNames().stream()
+                .filter(name -> hasJarProcedure(name) || !previous.hasJarProcedure(name))
+                .toList();
+    }
+
+    private boolean hasJarProcedure(String name) {
+        SupervisedProcedure procedure = proceduresByName.get(name);
+        return procedure != null && !procedure.isBuiltIn();
+    }
+
     Path getStateDirectory() {
         return stateDirectory;
     }

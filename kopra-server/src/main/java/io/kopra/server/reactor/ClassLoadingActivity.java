@@ -78,6 +78,11 @@ public final class ClassLoadingActivity {
         return classCount.get();
     }
 
+    /** Counts as class loading what the thread has allocated since {@link #getOtherAllocatedBytes} returned {@code initialBytes}. */
+    public void excludeAllocationsSince(long initialBytes) {
+        loadingBytes += getOtherAllocatedBytes() - initialBytes;
+    }
+
     /** Returns the bytes that the thread has allocated outside class loading. */
     public long getOtherAllocatedBytes() {
         return (isLoading() ? startAllocatedBytes : THREADS.getCurrentThreadAllocatedBytes()) - loadingBytes;

@@ -6,6 +6,7 @@ import static java.lang.constant.ConstantDescs.MTD_void;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kopra.server.reactor.ClassLoadingActivity;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
@@ -14,6 +15,7 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.jar.JarEntry;
@@ -52,6 +54,31 @@ class InstrumentingClassLoaderTest {
                 }))
                 .cause()
                 .hasMessageContaining("must not exit");
+    }
+
+    @Test
+    void exemptsOnlyTheFirstDefinitionOfAClassFromTheTimeout() throws Exception {
+        Files.write(
+                directory.resolve(CLASS_NAME + ".class"),
+                ClassFile.of()
+                        .build(ClassDesc.of(CLASS_NAME), builder -> builder.withSuperclass(ClassDesc.of("Missing"))));
+        List<Boolean> loadingStates = new ArrayList<>();
+        ClassLoader parent = new ClassLoader(null) {
+            @Override
+            protected Class<?> findClass(String name) throws ClassNotFoundException {
+                loadingStates.add(ClassLoadingActivity.getCurrentActivity().isLoading());
+                throw new ClassNotFoundException(name);
+            }
+        };
+
+        try (InstrumentingClassLoader loader =
+                new InstrumentingClassLoader(List.of(directory.toUri().toURL()), parent)) {
+            assertThatThrownBy(() -> loader.loadClass("Missing")).isInstanceOf(ClassNotFoundException.class);
+            assertThatThrownBy(() -> loader.loadClass(CLASS_NAME)).isInstanceOf(NoClassDefFoundError.class);
+            assertThatThrownBy(() -> loader.loadClass(CLASS_NAME)).isInstanceOf(NoClassDefFoundError.class);
+        }
+
+        assertThat(loadingStates).containsExactly(false, true, false);
     }
 
     private static void allocateArrays(CodeBuilder code, int arrayCount) {

@@ -19,4 +19,7 @@ other procedures reserve nothing.
 **Cost.** The first refusal still discards the loader. Each increase that a child needs ends it once, and some of its calls get `OVERLOADED`. For 15 minutes the procedure's small calls
 also wait for permits, and hold them while they block. At a whole permit, only as many of its calls run at once as the node has permits.
 
+**Measured,** on an overloaded machine. With the fix, 9,878 large calls committed and none failed, beside a control with 9,448. An earlier run committed 4,750 and failed the script: 96 calls were shed
+by the node's request queue. That cause was not isolated. In the later run, the collection before the reload paused the node for 0.6 s.
+
 **Tests.** `ProcedureRunnerTest`, `ReadReservationTest`, and the two tests of `CallIsolationTest` whose names contain `MustWaitForMemory`.

@@ -1,5 +1,6 @@
 package io.kopra.server.procedure;
 
+import static io.kopra.server.Fixtures.TIMEOUT;
 import static io.kopra.server.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -173,12 +174,11 @@ public class ChildProcessTest {
 
         CompletableFuture<String> call = CompletableFuture.supplyAsync(
                 () -> runProcedure(file.toString()), Thread.ofPlatform().daemon()::start);
-        // This is three times the child's timeout. ProcedureTimeoutTest covers the answer that the node gives
-        // meanwhile.
+        // This is three times the child's timeout. ChildStallTest covers the node's answer meanwhile.
         assertThatThrownBy(() -> call.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
         Files.createFile(file);
 
-        assertThat(call.get()).isEqualTo(pid);
+        assertThat(call).succeedsWithin(TIMEOUT).isEqualTo(pid);
         assertThat(runProcedure(file.toString())).isEqualTo(pid);
     }
 

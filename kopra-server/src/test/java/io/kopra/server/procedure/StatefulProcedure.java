@@ -72,11 +72,16 @@ public final class StatefulProcedure implements Procedure {
     }
 
     static Path writeJar(Path directory) throws IOException {
+        return writeJar(directory, StatefulProcedure.class);
+    }
+
+    /** The jar has the classes of the nest of {@code procedureClass}, so the node does not take it for a built-in one. */
+    static Path writeJar(Path directory, Class<? extends Procedure> procedureClass) throws IOException {
         Path jar = directory.resolve("stateful.jar");
         try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
             output.putNextEntry(new JarEntry("META-INF/services/" + Procedure.class.getName()));
-            output.write(StatefulProcedure.class.getName().getBytes(UTF_8));
-            for (Class<?> member : StatefulProcedure.class.getNestMembers()) {
+            output.write(procedureClass.getName().getBytes(UTF_8));
+            for (Class<?> member : procedureClass.getNestMembers()) {
                 String resourceName = member.getName().replace('.', '/') + ".class";
                 output.putNextEntry(new JarEntry(resourceName));
                 Resources.copy(Resources.getResource(resourceName), output);

@@ -15,6 +15,7 @@ A backfilling replica is left to its backfill until then, forced or not, so the 
 
 **Other places.**
 - A resync that could not decide, because a source was silent or the shard was in a recovery, let a witness's skip drop the last rows. It now waits for the silent source, or leaves the replica to the recovery.
+- A group counted as lost although the node had the missing entries in its tail. The resync now applies a tail through a state that a source has committed.
 - `recover` never committed after a reboot during a backfill, since the rebooted node waited for rows. It now runs.
 - The drops in `Learner` need a sender with rows, those in `Retention` a stable demotion, and those in `ForkResolver` and `RejectedRows` a saved copy. `RowFetcher` drops only partial rows. There is no single check in `ReplicaLog`: a source builds the records of a copy, and they name no holder.
 - A snapshot read returned the older rows with the previous reset token (seed 53058513). The repeated start now serves no read until the new token is committed.

@@ -453,7 +453,7 @@ public final class NodeCommand {
                     Nothing was changed. These nodes wait:
                     %s
                     If one of their disks is an old copy or has lost synced writes, acknowledged commits may be lost and reads may be stale.
-                    The peers that they wait for are given up: if one returns, it sets its data aside and is rebuilt.
+                    The peers that do not answer them are given up: if one returns, it sets its data aside and is rebuilt.
                     %s
                     If the disks are current, nothing is lost. To go on, add --accept-data-loss.""".formatted(reasons, describeRevertedSettings(view.shardMap()));
         }

@@ -9,6 +9,10 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.testkit.simulation.cluster.ClusterObserver;
+import io.kopra.core.wire.RecordCodec;
+import io.kopra.core.proto.WalBatch;
+import java.util.ArrayList;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.LostMembers;
@@ -112,6 +116,37 @@ class UncommittedForcedStartScenarioTest {
         assertThat(script.readCount(GROUP_ID, C)).isOne();
         restarts.forEach(Runnable::run);
         moves.auditCluster();
+    }
+
+    @Test
+    void restoredNodeAppliesTheTailThatAWitnessHasTrimmed() {
+        startCluster(3);
+        moves.setFullSites("b", "a");
+        script.commitWrite(B);
+        script.runFor(LEASE_NANOS);
+        Runnable heal = dropFrames(List.of(A), C);
+        List<MachineData.Backup> backups = new ArrayList<>();
+        script.cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onBatchDurable(Machine machine, long sequence, WalBatch batch) {
+                if (machine.getSite() == A
+                        
+                        && RecordCodec.readRecords(batch).stream()
+                                .anyMatch(record -> record.getAccepted().getEntriesCount() > 0)) {
+                    backups.add(machine.getData().createBackup());
+                }
+            }
+        });
+        moves.setFullSites("a", "b");
+        script.runFor(2 * LEASE_NANOS);
+        script.getMachine(B).getData().wipeDisks().run();
+restoreBackup(A, backups.getLast());
+heal.run();
+script.runFor(5 * LEASE_NANOS);
+
+assertThat(getStatus(A).getWaitingReason()).isEmpty();
+assertThat(script.readCount(GROUP_ID, A)).isOne();
+moves.auditCluster();
     }
 
     @Test

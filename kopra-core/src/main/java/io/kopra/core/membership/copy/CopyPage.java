@@ -369,7 +369,10 @@ final class CopyPage {
                 Group group = Objects.requireNonNull(groups.get(replica.getGroupId()));
                 replica.addPin();
                 group.replica = replica;
-                group.loadedRowsPosition = replica.hasRows() ? replica.getCommitPosition() : 0;
+                if (isResync && group.isLost) {
+commitProvenTail(group);
+}
+group.loadedRowsPosition = replica.hasRows() ? replica.getCommitPosition() : 0;
                 if (group.isLost && lacksRows(group)) {
                     group.retainedHeaders.forEach((index, header) -> group.headers[index] = header);
                     group.isLost = lacksStableRows(replica.getGroupId(), group);
@@ -381,6 +384,22 @@ final class CopyPage {
             }
             onLoaded.run();
         });
+    }
+
+    /** Applies the tail through a state that a source has committed. A witness trims such entries, so these may be the last. */
+    private void commitProvenTail(Group group) {
+        Replica replica = group.getReplica();
+        for (GroupHeader header : group.headers) {
+            long position = header.getCommitPosition();
+            if (replica.hasRows()
+                    && position > replica.getCommitPosition()
+                    && position <= replica.getLastPosition()
+                    && !replica.hasConflictingTail()
+                    && header.getState().getHistoryId() != HistoryIds.NONE
+                    && replica.getStateAt(position).equals(header.getState())) {
+                replicaLog.logRecord(replica, GroupRecord.newBuilder().setCommitPosition(position));
+            }
+        }
     }
 
     /** A learner must not bring back the side of a fork that its site's voter has left. */

@@ -9,10 +9,6 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kopra.testkit.simulation.cluster.ClusterObserver;
-import io.kopra.core.wire.RecordCodec;
-import io.kopra.core.proto.WalBatch;
-import java.util.ArrayList;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.LostMembers;
@@ -24,9 +20,13 @@ import io.kopra.api.proto.RequestError;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.MembershipMessage;
+import io.kopra.core.proto.WalBatch;
+import io.kopra.core.wire.RecordCodec;
+import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import io.kopra.testkit.simulation.workload.Ledger;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -130,7 +130,6 @@ class UncommittedForcedStartScenarioTest {
             @Override
             public void onBatchDurable(Machine machine, long sequence, WalBatch batch) {
                 if (machine.getSite() == A
-                        
                         && RecordCodec.readRecords(batch).stream()
                                 .anyMatch(record -> record.getAccepted().getEntriesCount() > 0)) {
                     backups.add(machine.getData().createBackup());
@@ -140,13 +139,13 @@ class UncommittedForcedStartScenarioTest {
         moves.setFullSites("a", "b");
         script.runFor(2 * LEASE_NANOS);
         script.getMachine(B).getData().wipeDisks().run();
-restoreBackup(A, backups.getLast());
-heal.run();
-script.runFor(5 * LEASE_NANOS);
+        restoreBackup(A, backups.getLast());
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
 
-assertThat(getStatus(A).getWaitingReason()).isEmpty();
-assertThat(script.readCount(GROUP_ID, A)).isOne();
-moves.auditCluster();
+        assertThat(getStatus(A).getWaitingReason()).isEmpty();
+        assertThat(script.readCount(GROUP_ID, A)).isOne();
+        moves.auditCluster();
     }
 
     @Test

@@ -370,9 +370,9 @@ final class CopyPage {
                 replica.addPin();
                 group.replica = replica;
                 if (isResync && group.isLost) {
-commitProvenTail(group);
-}
-group.loadedRowsPosition = replica.hasRows() ? replica.getCommitPosition() : 0;
+                    commitProvenTail(group);
+                }
+                group.loadedRowsPosition = replica.hasRows() ? replica.getCommitPosition() : 0;
                 if (group.isLost && lacksRows(group)) {
                     group.retainedHeaders.forEach((index, header) -> group.headers[index] = header);
                     group.isLost = lacksStableRows(replica.getGroupId(), group);

@@ -41,8 +41,8 @@ final class Simulation {
             Double.parseDouble(System.getProperty("kopra.exhaustionProbability", "0.1"));
 
     /**
-     * Finds the lost commits that a set-aside disk or a learner still had. It is off until the product uses or saves those,
-     * since many runs with a loss fail with it (journal/strict-loss-checks.md).
+     * Finds the lost commits that a set-aside disk, a former voter or a log still had. It is off until the product uses or saves those,
+     * since one run with a loss in 25 fails with it (journal/strict-loss-checks.md).
      */
     private static final boolean COUNTS_ALL_DISKS = Boolean.getBoolean("kopra.countsAllDisks");
 

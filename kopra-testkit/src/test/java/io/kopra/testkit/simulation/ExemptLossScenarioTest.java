@@ -78,4 +78,28 @@ class ExemptLossScenarioTest {
 
         losses.repairAndAuditCluster();
     }
+
+    /** The witness C is being rebuilt, and has seen both full sites restart after their copies were taken. */
+    @Test
+    @KnownBug(name = "joiner_sets_restored_voters_aside", failure = "the history that must survive")
+    void restoredVotersKeepTheirRowsAlthoughOnlyAJoinerProvesTheirRollback() {
+        LossScript losses = LossScript.startCluster(1, 1, 1);
+        ScriptedCluster script = losses.script();
+        MoveScript moves = new MoveScript(script);
+        script.cluster.setCountsAllDisks(true);
+        new ForkedCluster(script).commitPlacement(GROUP_ID, A, List.of(A, B));
+        script.commitWrite(A);
+        List<Machine> voters = script.cluster.getMachines(List.of(A, B));
+        Runnable finishJoins = moves.holdJoins();
+        script.getMachine(C).getData().wipeDisks().run();
+        script.runUntil(() -> moves.getShard().getJoinsCount() > 0);
+        script.runFor(2 * LEASE_NANOS);
+        Runnable restoreVoters = losses.backUpDisks(voters);
+        losses.rebootMachines(voters);
+
+        restoreVoters.run();
+        finishJoins.run();
+
+        losses.repairAndAuditCluster();
+    }
 }

@@ -15,7 +15,11 @@ import java.util.Map;
 /** The steps of scenarios in which disks are restored, and the simulated operator repairs the cluster. */
 record LossScript(ScriptedCluster script) {
     static LossScript startCluster(Integer... nodeCounts) {
-        ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(nodeCounts), 1 << 20, 2);
+        return startCluster(2, List.of(nodeCounts));
+    }
+
+    static LossScript startCluster(int shardCount, List<Integer> nodeCounts) {
+        ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, nodeCounts, 1 << 20, shardCount);
         script.cluster.startNodes();
         script.runFor(LEASE_NANOS);
         script.cluster.getMachines().forEach(machine -> machine.getData().allowEviction());
@@ -42,7 +46,7 @@ record LossScript(ScriptedCluster script) {
                 Maps.toMap(machines, machine -> machine.getData().createBackup());
         return () -> {
             backups.forEach((machine, backup) ->
-                    machine.getData().restoreAnyHistory(backup, false).run());
+                    machine.getData().restoreBackup(backup, false).run());
             script.cluster.getNetwork().resetConnections(machines);
         };
     }

@@ -47,6 +47,7 @@ class SimulationTest {
                         "fault_total_rollback",
                         "fault_majority_loss",
                         "runs_with_majority_rollback",
+                        "runs_with_forced_start",
                         "runs_with_committed_recovery",
                         "disks_emptied_by_deletion");
         assertThat(report.coverage().get("lost_commits")).isPositive();

@@ -153,11 +153,6 @@ public final class MachineData {
 
     /** Returns false if {@link #restoreBackup} would wipe the disks instead. */
     public boolean canRestore(Backup backup) {
-        return canRestoreAnyHistory(backup) && backup.history.equals(history);
-    }
-
-    /** Returns whether {@code backup} is a copy of this member, from before or after its earlier losses of batches. */
-    public boolean canRestoreAnyHistory(Backup backup) {
         return backup.memberId == getMemberId()
                 && (backup.history.equals(history) || lostHistories.contains(backup.history))
                 && getMemberId() != 0;
@@ -194,14 +189,9 @@ public final class MachineData {
         return release;
     }
 
-    /** With {@code keepsWatermark}, the host does not reboot. */
+    /** The copy may have batches that an earlier fault has removed. With {@code keepsWatermark}, the host does not reboot. */
     public Runnable restoreBackup(Backup backup, boolean keepsWatermark) {
-        return canRestore(backup) ? restoreAnyHistory(backup, keepsWatermark) : wipeDisks();
-    }
-
-    /** Like {@link #restoreBackup}, and also brings back batches that an earlier fault has removed. */
-    public Runnable restoreAnyHistory(Backup backup, boolean keepsWatermark) {
-        if (!canRestoreAnyHistory(backup)) {
+        if (!canRestore(backup)) {
             return wipeDisks();
         }
         return tamperWithDisks(keepsWatermark, () -> {

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation.fault;
 
+import com.google.common.collect.Maps;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
@@ -21,6 +22,15 @@ final class LossFaults {
 
     /** A bare majority gets entries. One of its voters reboots, mostly with an old disk, and is forced to start without the rest. */
     static void forceStart(Fault fault) {
+        rebootAndForceStart(fault, false);
+    }
+
+    /** Like {@link #forceStart}, and the node restarts before, while or after a map commits the command. */
+    static void withdrawForcedStart(Fault fault) {
+        rebootAndForceStart(fault, true);
+    }
+
+    private static void rebootAndForceStart(Fault fault, boolean isWithdrawn) {
         List<Integer> sites = shuffleSites(fault);
         int majority = sites.size() / 2 + 1;
         Machine forced = fault.random.drawElement(fault.cluster.getMachines(sites.subList(0, 1)));
@@ -37,12 +47,94 @@ final class LossFaults {
             }
             lag.endFault();
             stepWallClocks(fault, 0);
-            fault.scheduleAfter(fault.drawDurationNanos(0.1, 2), () -> {
-                fault.reportNotice("forces the start of " + forced);
-                forced.changeMembership(
-                        MembershipChange.newBuilder().setForceStart(true).build(), _ -> {});
+            scheduleForcedStart(fault, forced, isWithdrawn);
+        });
+    }
+
+    private static void scheduleForcedStart(Fault fault, Machine forced, boolean isWithdrawn) {
+        fault.scheduleAfter(fault.drawDurationNanos(0.1, 2), () -> {
+            fault.reportNotice("forces the start of " + forced);
+            forced.changeMembership(
+                    MembershipChange.newBuilder().setForceStart(true).build(), _ -> {});
+            if (isWithdrawn) {
+                fault.scheduleAfter(fault.drawDurationNanos(0.05, 3), () -> {
+                    fault.reportNotice("withdraws the forced start of " + forced);
+                    forced.killProcess().run();
+                });
+            }
+        });
+    }
+
+    /** A rebuilt voter reboots before it has its rows, while a minority is down. It is mostly forced to start, with a current disk. */
+    static void rebootInBackfill(Fault fault) {
+        List<Integer> sites = shuffleSites(fault);
+        Machine victim = fault.random.drawElement(fault.cluster.getMachines(sites.subList(0, 1)));
+        Fault stall = fault.createPart();
+        stall.addRule(transmission -> transmission.dropMembershipMessages(MoveFaults::isRowRequest));
+        MembershipFaults.destroyData(fault, victim, data -> {
+            data.wipeDisks().run();
+            return () -> {};
+        });
+        awaitBackfill(fault, victim, () -> {
+            fault.cluster.getMachines().forEach(machine -> machine.getData().allowEviction());
+            startOutage(fault, fault.cluster.getMachines(sites.subList(1, sites.size() / 2 + 1)));
+            fault.reportNotice("reboots " + victim);
+            victim.cutPower().run();
+            stall.endFault();
+            if (fault.random.drawChance(0.8)) {
+                scheduleForcedStart(fault, victim, fault.random.nextBoolean());
+            }
+        });
+    }
+
+    private static void awaitBackfill(Fault fault, Machine machine, Runnable action) {
+        fault.scheduleAfter(fault.drawDurationNanos(0.1, 1), () -> {
+            MachineData data = machine.getData();
+            if (data.getShardMap().getShardsList().stream()
+                    .anyMatch(shard -> shard.getMemberIds(machine.getSite()) == data.getMemberId()
+                            && ShardRecords.findJoin(shard, machine.getSite()) == null
+                            && ShardRecords.findBackfill(shard, machine.getSite()) != null)) {
+                action.run();
+            } else {
+                awaitBackfill(fault, machine, action);
+            }
+        });
+    }
+
+    /** All disks are restored and serve. Then one or all get those copies again, or the disks that the copies replaced. */
+    static void restoreDisksTwice(Fault fault) {
+        Map<Machine, MachineData.Backup> copies = createBackups(fault.cluster.getMachines());
+        fault.scheduleAfter(fault.drawDurationNanos(0.1, 2), () -> {
+            Map<Machine, MachineData.Backup> replacedDisks = createBackups(fault.cluster.getMachines());
+            restoreBackups(fault, copies);
+            fault.scheduleAfter(fault.drawDurationNanos(1, 6), () -> {
+                Map<Machine, MachineData.Backup> backups = fault.random.drawChance(0.7) ? replacedDisks : copies;
+                if (fault.random.nextBoolean()) {
+                    backups.keySet()
+                            .retainAll(fault.random.drawElements(
+                                    List.copyOf(backups.keySet()), Math.min(1, backups.size())));
+                    fault.cluster
+                            .getMachines()
+                            .forEach(machine -> machine.cutPower().run());
+                }
+                restoreBackups(fault, backups);
             });
         });
+    }
+
+    private static Map<Machine, MachineData.Backup> createBackups(List<Machine> machines) {
+        return new LinkedHashMap<>(
+                Maps.toMap(machines, machine -> machine.getData().createBackup()));
+    }
+
+    /** Removes the copies of members that their machines no longer are. */
+    private static void restoreBackups(Fault fault, Map<Machine, MachineData.Backup> backups) {
+        backups.entrySet().removeIf(backup -> !backup.getKey().getData().canRestore(backup.getValue()));
+        fault.reportNotice("rolls back " + backups.keySet());
+        fault.cluster.getMachines().forEach(machine -> machine.getData().allowEviction());
+        backups.forEach((victim, backup) ->
+                victim.getData().restoreBackup(backup, false).run());
+        fault.cluster.getNetwork().resetConnections(backups.keySet());
     }
 
     /** The other sites mostly detect this, unless they were cut off since the copy. */
@@ -121,15 +213,10 @@ final class LossFaults {
             delayNanos += fault.drawDurationNanos(3, 7);
         }
         fault.scheduleAfter(delayNanos, () -> {
-            backups.entrySet().removeIf(backup -> !backup.getKey().getData().canRestore(backup.getValue()));
-            fault.reportNotice("rolls back " + backups.keySet());
-            fault.cluster.getMachines().forEach(machine -> machine.getData().allowEviction());
             if (fault.random.drawChance(0.7)) {
                 startOutage(fault, listOtherMachines(fault, victims));
             }
-            backups.forEach((victim, backup) ->
-                    victim.getData().restoreBackup(backup, false).run());
-            fault.cluster.getNetwork().resetConnections(backups.keySet());
+            restoreBackups(fault, backups);
             stepWallClocks(fault, copyNanos);
         });
     }

@@ -8,7 +8,10 @@ enum LossKind {
     MAJORITY_ROLLBACK(LossFaults::rollBackMajority),
     SHARD_ROLLBACK(LossFaults::rollBackShard),
     TOTAL_ROLLBACK(LossFaults::rollBackAllDisks),
-    MAJORITY_LOSS(LossFaults::wipeMajority);
+    MAJORITY_LOSS(LossFaults::wipeMajority),
+    WITHDRAWN_FORCED_START(LossFaults::withdrawForcedStart),
+    BACKFILL_REBOOT(LossFaults::rebootInBackfill),
+    SUCCESSIVE_RESTORES(LossFaults::restoreDisksTwice);
 
     @SuppressWarnings("ImmutableEnumChecker") // Each is a reference to a static method.
     private final Consumer<Fault> injector;

@@ -51,7 +51,7 @@ final class MoveFaults {
         });
     }
 
-    private static boolean isRowRequest(MembershipMessage message) {
+    static boolean isRowRequest(MembershipMessage message) {
         return message.getCopyRequest().hasRowsGeneration();
     }
 }

@@ -43,6 +43,12 @@ public final class Operator {
                         && !machine.getHardware().pause.isSuspended())) {
             cluster.getMachines().forEach(this::forceStartIfRowsAreLost);
             cluster.getMachines().stream()
+                    .filter(machine -> Objects.requireNonNull(machine.getStatus())
+                            .getWaitingReason()
+                            .contains("contradict each other"))
+                    .findFirst()
+                    .ifPresent(this::forceStart);
+            cluster.getMachines().stream()
                     .map(Machine::getShardMap)
                     .filter(Objects::nonNull)
                     .max(Comparator.comparingLong(this::countCompatibleNodes).thenComparingLong(ShardMap::getVersion))
@@ -58,11 +64,15 @@ public final class Operator {
                     "%s reports lost rows, although none of its shards has an old disk or has lost a majority of its disks",
                     machine);
             cluster.getObserver().onLostRowsReported(machine);
-            cluster.getObserver().onNotice("The operator forces the start of " + machine);
-            cluster.getMachines().forEach(other -> other.getData().allowEviction());
-            machine.changeMembership(
-                    MembershipChange.newBuilder().setForceStart(true).build(), _ -> {});
+            forceStart(machine);
         }
+    }
+
+    private void forceStart(Machine machine) {
+        cluster.getObserver().onNotice("The operator forces the start of " + machine);
+        cluster.getMachines().forEach(other -> other.getData().allowEviction());
+        machine.changeMembership(
+                MembershipChange.newBuilder().setForceStart(true).build(), _ -> {});
     }
 
     private long countCompatibleNodes(ShardMap shardMap) {

@@ -1,0 +1,90 @@
+# Only a fault or a command excuses a lost commit
+
+## The problem
+
+A review of the checks of 0.6.0 found nine rules that could hide a loss, and three checks that could hardly fail. The worst: a node that set its data aside by its own decision
+*permitted* a loss, and the simulated operator's `recover` then excused whatever that disk had held. Seeds passed while the product discarded acknowledged commits, and testers then
+lost rows on real processes with schedules that the simulator accepted or could not run. [Lost histories](lost-histories.md) describes the model that this tightens.
+
+## The rules
+
+| Rule in 0.6.0 | Now | Test with an invalid history |
+|---|---|---|
+| Setting data aside counts as a wipe | Each emptied disk has a `WipeCause`. Only a fault or a command excuses a loss; data that a node sets aside is a survivor. One exemption, below | `rejectsARecoveryThatEmptiesAGroupWhoseRowsANodeHasSetAside` |
+| `recover` gives up every empty node | A set-aside source stays a survivor of that recovery, also after the map has replaced it | `ExemptLossScenarioTest` |
+| An eviction measures the disks again | Rows that a survivor has dropped since the command still count, and the map must evict a source | `rejectsTheLossOfRowsThatASurvivorHasDroppedBeforeAnEviction` |
+| A loss in one shard excuses forks and divergences in all | By shard, from the fork messages and the scrubber's WAL records. So is `procedure version` | `rejectsADivergenceAndAForkInAShardWithoutAPermittedLoss` |
+| Two messages with one action pass if it runs twice | Each consumption is matched to a sending entry, by the generation, proposer and position in the receiver's high-water mark | `matchesEachConsumptionToOneOfTwoMessagesWithTheSameAction` |
+| "No peer has the current rows" passes if any shard has lost disks | One of the node's own shards must have, and some group's stable rows must be on no source | `rejectsAReportOfLostRowsWhileASourceHasThem` |
+| An eviction in any branch lets an intact node set its data aside | Only one in the latest map, or in the last map that was delivered to that node | None |
+| A lost map may replace unannounced ones after any loss | Only after a forced start | `DurabilityCheckerTest` |
+| A recovered state that no source holds is dropped | Only if no response has named it | `rejectsASecondRecoveredStateAfterTheFirstWasServed` |
+
+One more was found on the way: a forced start excused whatever a majority *with an empty member* lacked. By reading, that hid `forced_start_drops_demoted_site_rows`.
+
+The trace test now looks for the text that an `Accept` really prints. `progress` follows `TRANSACTION_ID_TOO_OLD` with a new write, which must succeed. CI's seeds must reach a
+recovery, a forced start, a deletion and a lost commit. They need not reach an eviction or a conflict of maps: 250 runs with a loss had 17 and 1, and CI has about 40 such runs,
+so the requirement would fail many redraws. Scripts cover both.
+
+## Two new checks
+
+`DiscardChecker` is independent of the durable path. It computes which announced entries the disks can rebuild: those in some replica's rows, and those that retained entries lead to from
+there. A fault or a command excuses exactly the difference that it makes. At the end, every other entry must be on a disk or in a complete saved copy (`unsaved commit`).
+`deleted disk` applies the same test when a removed node deletes its data, which the simulator used to treat as setting it aside. Copies are matched by history id; only `ForkSimulationTest` compares their rows.
+
+## New faults
+
+| Fault | What it needed |
+|---|---|
+| Two restores in a row, also of the disks that the first one replaced | A copy from before an earlier loss used to become a wipe, since the checks could not follow batches that return. They now capture their state of a disk at each loss, and such a restore switches to it |
+| A withdrawn forced start | A restart within three lease durations of the command |
+| A reboot in a backfill, with a minority down, mostly with a forced start | Stalled row transfers until the reboot |
+
+## Does it find the bugs of 0.6.0?
+
+`ReportedLossScenarioTest` has the testers' schedules and no assertion of its own. Both columns ran on the product code of c308b580, the second with `countsAllDisks`.
+
+| Bug | Checks of 0.6.0 | These checks |
+|---|---|---|
+| `forced_start_during_backfill_empties_groups`, `withdrawn_forced_start_empties_groups` | `commit without majority`, but no seed had the schedule | The same |
+| `latest_disk_is_set_aside_when_put_back` | Pass: the second restore is a wipe | `lost commit` |
+| `forced_start_drops_demoted_site_rows` | Pass | `lost commit` |
+| `two_rollbacks_set_all_data_aside` | Pass: the second restore is a wipe | `membership convergence` |
+| `lost_map_sets_restored_voters_aside`, `lost_map_leaves_shard_without_survivor` | Pass | `convergence`: the replicas lack a commit that had to survive |
+| `forced_start_forks_shard_map` (in `FailingSeedScenarioTest`) | One seed of many thousands | `unsaved commit` |
+
+| Random seeds on c308b580, each with a loss | Failures |
+|---|---|
+| 100 from 71000000, with only the three new faults | 5. Three with a reboot in a backfill violate `commit without majority`; two with successive restores leave every node empty. Not traced further |
+| 210 from 70000000, with the old faults and the default checks | 0 |
+| 70000014, 70000025 and 70000208, which the review had named, with `countsAllDisks` | All three, `lost commit` |
+
+Not found, and not findable: `recover_gives_up_returned_node`, `recover_cannot_name_first_member` and `recover_wait_never_returns` are in the command line, which the simulator does not run.
+`restart_forgets_emptied_groups` is a counter that no check reads. `procedure version` is exempt after a loss of maps, so it misses `lost_map_reverts_procedure_version`. The k3 snapshot is a permitted loss.
+
+## What stays exempt
+
+`-Dkopra.countsAllDisks=true` ends three exemptions, each for an open bug with a `@KnownBug` test or a known issue. [count-all-disks.patch](count-all-disks.patch) makes that the default.
+With it, 8 of 200 runs with a loss failed after most fixes of this release, and with the learner's patch (from 73000000), and 1 of those also without it. CI has about 40 such runs.
+
+| Exemption | What the strict check finds |
+|---|---|
+| A rolled-back disk that its node sets aside counts as wiped | If a joining member proves the rollback of a majority, those voters still set their rows aside, and `recover` empties the groups (73000037, 73000157; `joiner_sets_restored_voters_aside`). A disk from a history that an earlier restore gave up goes to `set-aside/`, with no saved copy (73000060) |
+| The copy of a member that is no source of the shard need not be saved | After a rollback of all voters, a member deletes a shard with the last copy of a commit (73000087, not traced further). So does a learner; see [learner_discards_last_copy](bugs/learner_discards_last_copy.md) |
+| Entries that only a tail holds, or only a log whose stable rows are lost, need not be saved | A recovery skips a witness past its whole retained log (73000085). A forced node empties a group whose only entry is in its own tail (72000030). After a rollback with skewed copies, a higher ballot overwrites a tail (74000188), which no node can tell from an ordinary election |
+
+The third was a default at first, since 210 runs with a loss on c308b580 passed with it. It then failed 5 of 1,450 runs with a loss, which would have failed about one redraw of CI's seeds in eight.
+
+## The seven seeds
+
+Any change of the protocol redraws a seed, so `FailingSeedScenarioTest` has their schedules. Each of its six scripts fails on c308b580. The seventh seed, 53054475, is [replace_after_recovery_stops_nodes](bugs/replace_after_recovery_stops_nodes.md).
+
+- 53023754 took two attempts. Eight variants with one cutover all passed. The trace showed that the joiner had seen the lost incarnations in an *earlier* cutover, which the operator had cancelled.
+- 53024821 was an error of the checks. Keying the terms by machine only moved it to a false `lost base`, since the first holder's replicas were forgotten. A disk whose member id is reused now gets an alias.
+- 53058513 fails earlier with these checks: an unforced peer that the lost entries had demoted dropped position 67, which only the skipped member also had.
+
+## Wrong guesses
+
+- A returned disk first withdrew the excuses of everything that any disk held. That blamed the product for a copy on an exempt member (71000111). It now withdraws only what that disk adds.
+- A returned disk can also *remove* rows, if its history had dropped them (72000055).
+- Restoring any history was first on for the old faults too. CI's seed 138 then failed with `two_rollbacks_set_all_data_aside`, so it waited for that fix.

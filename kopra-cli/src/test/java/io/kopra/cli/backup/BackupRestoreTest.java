@@ -123,8 +123,11 @@ class BackupRestoreTest {
                 .requireCommitted()
                 .position();
 
+        long hiddenEntryCount = readHiddenEntryCount("mailbox");
+
         new GroupClient(client, TIMEOUT).appendEmptyEntry("mailbox");
 
+        assertThat(readHiddenEntryCount("mailbox")).isEqualTo(hiddenEntryCount + 1);
         assertThat(client.getValue("mailbox", KEY, ReadMode.CURRENT, TIMEOUT).position())
                 .isEqualTo(position);
     }
@@ -497,16 +500,19 @@ class BackupRestoreTest {
 
         assertThat(client.getValue("kept", KEY, ReadMode.CURRENT, TIMEOUT).position())
                 .isEqualTo(position);
+        assertThat(readHiddenEntryCount("kept")).isEqualTo(2);
+    }
+
+    private long readHiddenEntryCount(String groupId) {
         ByteString head = executeQuery(
                         client,
-                        "kept",
+                        groupId,
                         Query.newBuilder()
                                 .setExportGroup(ExportGroup.newBuilder().setOmitsContents(true)))
                 .getValue();
         ByteString state =
                 StoredMessages.parseMessage(GroupChunk.parser(), head).getStoredState();
-        assertThat(StoredMessages.parseMessage(GroupState.parser(), state).getHiddenEntryCount())
-                .isEqualTo(2);
+        return StoredMessages.parseMessage(GroupState.parser(), state).getHiddenEntryCount();
     }
 
     @Test

@@ -63,6 +63,8 @@ public final class BackupCuts {
         return backup.getCutEpoch() != 0
                 && (commit.hasDeleteGroup()
                         || commit.hasConditionalWrite()
+                        || commit.hasResolveDeadLetter()
+                        || commit.getWrites().getTimerChangesCount() > 0
                         || call.getEncodedWritesCount() > 0
                         || commit.getWrites().getMutationsCount() > 0);
     }

@@ -115,7 +115,7 @@ final class RestoredTransactions {
     }
 
     /**
-     * Adds the records of {@code chunk} that are of position 0 to a group at that position, for which they hold as well. The
+     * Adds the records of {@code chunk}, which is of an unwritten group, to a group at position 0, for which they hold as well. The
      * group's own records win.
      */
     static void addInitialRecords(RestoreChunk chunk, Authority authority, EntryBuilder entry) {
@@ -128,11 +128,21 @@ final class RestoredTransactions {
             }
             TransactionId id = new TransactionId(RowSpace.decodeKey(row.getKey()));
             TransactionRecord record = parseInput(TransactionRecord.parser(), row.getValue(), "transaction_rows");
-            if (record.getPosition() == 0
+            if (record.getPosition() != 0 && RowSpace.TRANSACTION_IDS.containsKey(row.getKey())) {
+                // The restore that emptied the copied group may have undone it.
+                record = applyUndoPolicy(id, record, backupState);
+            }
+            if (record != null
+                    && !record.getError().getIsRetryable()
                     && record.getError().getCode() != ErrorCode.UNRECOGNIZED
                     && TransactionRecords.findRecord(id, entry.getContext()) == null) {
                 entry.addMutation(RowSpace.TRANSACTION_IDS.createPut(
-                        id.bytes(), record.toBuilder().clearHistoryId().build().toByteString()));
+                        id.bytes(),
+                        record.toBuilder()
+                                .clearPosition()
+                                .clearHistoryId()
+                                .build()
+                                .toByteString()));
                 if (!id.isNamed()) {
                     state.setHighestTransactionMillis(
                             Math.max(state.getHighestTransactionMillis(), id.getCreationTimeMillis()));

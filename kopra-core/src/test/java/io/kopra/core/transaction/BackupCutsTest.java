@@ -17,6 +17,7 @@ import io.kopra.api.KeyRanges;
 import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
 import io.kopra.api.proto.BackupState;
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ExportGroup;
 import io.kopra.api.proto.GroupChunk;
@@ -224,6 +225,19 @@ class BackupCutsTest {
                 .map(effects -> DeleteOnlyEntries.isDeleteOnly(
                         Entry.newBuilder().setEffects(effects.toByteString()).build()))
                 .containsExactly(true, false);
+    }
+
+    @Test
+    void timerCancellationAndDeadLetterDiscardMaySaveRows() {
+        BackupState running = BackupState.newBuilder().setCutEpoch(1).build();
+        CommitRequest.Builder cancellation = createCommit();
+        cancellation.getWritesBuilder().addTimerChangesBuilder().setCancel(encodeText("timer"));
+        CommitRequest.Builder discard = createCommit();
+        discard.getResolveDeadLetterBuilder().setIsDiscarded(true);
+
+        assertThat(List.of(cancellation, discard, createCommit().setWrites(Writes.getDefaultInstance())))
+                .map(commit -> BackupCuts.maySaveRows(createCall(commit), running))
+                .containsExactly(true, true, false);
     }
 
     private static ReadRequest createRead(long cutEpoch) {

@@ -16,6 +16,7 @@ import io.kopra.api.proto.RestoreChunk;
 import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.GroupExistence;
 import io.kopra.core.proto.Call;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +80,19 @@ class UnwrittenGroupTest {
         assertThat(target.submitCall(createCall(createProcedureCommit("second")
                         .setTransactionId(call.getRequest().getCommit().getTransactionId()))))
                 .isEqualTo(first);
+        assertCanBeCreated(target);
+    }
+
+    @Test
+    void addedRecordsIncludeARefusalAbovePositionZero() {
+        Call forbiddenSend = TestCalls.createNamedCall("send", TestCalls.createSend("x", List.of("other/bob")));
+        group.submitCall(forbiddenSend.toBuilder().setGroupPrefix("tenant").build());
+        TestGroup target = createGroup();
+
+        target.restoreBackup(group.createBackup().setAddsRecordsOnly(true));
+
+        assertThat(group.getPosition() - group.state.getHiddenEntryCount()).isEqualTo(1);
+        assertThat(target.submitCall(forbiddenSend).getError().getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
         assertCanBeCreated(target);
     }
 

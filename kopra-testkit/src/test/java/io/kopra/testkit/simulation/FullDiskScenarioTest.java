@@ -16,9 +16,11 @@ import io.kopra.api.Mutations;
 import io.kopra.api.proto.Change;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Request;
+import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.junit.KnownBug;
@@ -419,8 +421,13 @@ class FullDiskScenarioTest {
 
     private void addNode() {
         Machine added = script.cluster.addMachine(A);
-        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setAdd(added.createMember())))
-                .isNull();
+        MembershipChange.Builder change = MembershipChange.newBuilder().setAdd(added.createMember());
+        RequestError error = script.changeMembership(A, change);
+        if (error != null && error.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+            // The map's leader may change during the commit, after which `kopra node add` repeats it.
+            error = script.changeMembership(A, change);
+        }
+        assertThat(error).isNull();
     }
 
     private List<Runnable> fillDisks(Integer... sites) {

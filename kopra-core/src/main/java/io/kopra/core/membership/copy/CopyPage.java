@@ -6,6 +6,7 @@ import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.Member;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.ChangeLog;
+import io.kopra.core.membership.startup.LostRowsPolicy;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.HistoryPoints;

@@ -3,6 +3,7 @@ package io.kopra.core.membership.copy;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.membership.startup.LostRowsPolicy;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.NodeRecord;

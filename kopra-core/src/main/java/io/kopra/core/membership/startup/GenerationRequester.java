@@ -9,7 +9,6 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.RestartException;
-import io.kopra.core.membership.copy.LostRowsPolicy;
 import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.JumpRequest;

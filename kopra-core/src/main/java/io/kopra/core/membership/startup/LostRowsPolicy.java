@@ -1,4 +1,4 @@
-package io.kopra.core.membership.copy;
+package io.kopra.core.membership.startup;
 
 /** What a {@link Resync} does with a group whose rows at the stable position no source has. */
 public enum LostRowsPolicy {

@@ -7,6 +7,6 @@
 **Cause.** With the three full sites out of space, a witness leads the system group's first write. In the trace the entry commits, and the witness stops leading before it may answer.
 The admin service reports that as `UNAVAILABLE`, and `kopra node add` repeats the change. The test called the node once, and demanded more than the product promises.
 
-**Fix.** The test repeats the change once, and only after `OUTCOME_UNKNOWN`. `DISK_FULL`, the bug that it is for, still fails it at the first attempt, and the move must still finish. Its seed, faults and timing are unchanged.
+**Fix.** The test repeats the change once, and only after `OUTCOME_UNKNOWN`. `DISK_FULL`, the bug that it is for, still fails it, and the move must still finish. A second reader judged that slightly looser, and within the product's promise. Its seed, faults and timing are unchanged.
 
 **Rejected.** Removing the read, which would only have restored the lucky delays. A resend inside `MapStore`, which would duplicate the command's.

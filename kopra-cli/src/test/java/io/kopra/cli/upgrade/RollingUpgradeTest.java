@@ -120,7 +120,7 @@ class RollingUpgradeTest {
                 "--rate=100",
                 "--warmup=0",
                 runIndex == 0 ? "--duration=1" : "--duration=10",
-                "--group-prefix=run" + runIndex);
+                "--group-prefix=run" + runIndex + "-");
     }
 
     private void selectBuild(int highestVersion) throws IOException {

@@ -8,6 +8,7 @@ import io.kopra.server.reactor.Reactor;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Tag;
@@ -30,9 +31,12 @@ class AdmissionQueueLimitTest {
     void limitsAFloodAndFinishesEachBatchOnce() throws Exception {
         reactor.start(() -> Long.MAX_VALUE);
         try {
-            // The node needs 50 periods of history.
+            // The node needs 50 periods of history. Each starts when the loop handles a batch, however late that is.
             for (int round = 0; round < 60; round++) {
-                submitRound(0);
+                CountDownLatch handled = new CountDownLatch(1);
+                queue.submitBatch(APPLICATION, 1, 100, true, System.nanoTime(), (_, _) -> handled.countDown());
+                handled.await();
+                Thread.sleep(Duration.ofNanos(CertificateLimits.PERIOD_NANOS + 1_000_000));
             }
             Fixtures.waitUntil("the job has a limit", () -> submitRound(500));
             admittedJobCount.set(0);

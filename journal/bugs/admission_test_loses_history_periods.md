@@ -4,9 +4,6 @@
 
 **How it showed.** `AdmissionQueueLimitTest` timed out while it waited for the job's limit.
 
-**Cause,** by reading. No limit starts before 50 periods of history. The test sent a batch every 101 ms, and a period ends only with a batch that is handled 100 ms after its start. Each delay of over 1 ms so merged two periods, and 60 rounds gave fewer than 50.
+**Cause,** by reading. No limit starts before 50 periods of history. The test sent a batch every 101 ms, and a period ends only with a batch that is handled 100 ms after its start. A delay that was over 1 ms longer than the next one so merged two periods, and 60 rounds gave fewer than 50.
 
 **Fix.** Each of those rounds waits until the loop has handled its batch. The flood and the assertions are unchanged.
-
-**Still dependent on the machine's speed.** `RedirectTest.repeatsFewRequestsWhileNoNodeHasAMajorityAndAllOnceOneHas` fails on an overloaded machine, also with 0.6.0. The client holds retries back for 20 ms after each `NO_MAJORITY`, and then sends
-all that are due until the next answer, so their number grows with the answer's delay. One probe for each interval would make it independent of that; it was not built.

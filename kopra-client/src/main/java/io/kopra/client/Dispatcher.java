@@ -362,12 +362,16 @@ final class Dispatcher implements NodeEndpoint.Listener {
     }
 
     private boolean sendIfUsable(NodeEndpoint endpoint, Operation operation) {
+        boolean hasLackedMajority =
+                operation.retryState.getResponse().getError().getCode() == ErrorCode.NO_MAJORITY;
         boolean isUsable = endpoint.getSuspicionCause() == null
                 && !endpoint.isBusyStarting()
-                && !(operation.retryState.getResponse().getError().getCode() == ErrorCode.NO_MAJORITY
-                        && endpoint.hasJustLackedMajority())
+                && !(hasLackedMajority && endpoint.hasJustLackedMajority())
                 && !(operation.getRequest().hasWatch() && !operation.ignoresWatchLimit && endpoint.isAtWatchLimit())
                 && !operation.failedEndpoints.contains(endpoint);
+        if (isUsable && hasLackedMajority) {
+            endpoint.recordRetryAfterNoMajority();
+        }
         if (isUsable && getWindows(endpoint).tryAcquireSlot(operation)) {
             endpoint.sendOperation(operation);
         }

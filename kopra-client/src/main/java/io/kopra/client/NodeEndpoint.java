@@ -66,6 +66,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     private long suspicionNanos;
     private boolean lacksShardMap;
     private long noMajorityEndNanos = System.nanoTime();
+    private boolean lacksMajority;
     private boolean hasAnswered;
     private long minRoundTripNanos = Long.MAX_VALUE;
     private boolean isProbePending;
@@ -135,6 +136,13 @@ final class NodeEndpoint implements BatchStream.Listener {
     /** Returns whether the node's latest responses, a moment ago, were all {@code NO_MAJORITY}. New requests show when that ends. */
     boolean hasJustLackedMajority() {
         return System.nanoTime() - noMajorityEndNanos < 0;
+    }
+
+    /** Holds the other retries after {@code NO_MAJORITY} back while this one finds out, however long its answer takes. */
+    void recordRetryAfterNoMajority() {
+        if (lacksMajority) {
+            noMajorityEndNanos = System.nanoTime() + NO_MAJORITY_NANOS;
+        }
     }
 
     void recordWatchLimit() {
@@ -249,7 +257,7 @@ final class NodeEndpoint implements BatchStream.Listener {
             suspicionCause = null;
             lacksShardMap = batch.getShardMapVersion() == 0;
             if (batch.getResponsesCount() > 0) {
-                boolean lacksMajority = batch.getResponsesList().stream()
+                lacksMajority = batch.getResponsesList().stream()
                         .allMatch(response -> response.getError().getCode() == ErrorCode.NO_MAJORITY);
                 noMajorityEndNanos = System.nanoTime() + (lacksMajority ? NO_MAJORITY_NANOS : 0);
             }

@@ -8,7 +8,6 @@ import io.kopra.server.reactor.Reactor;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Tag;
@@ -33,9 +32,10 @@ class AdmissionQueueLimitTest {
         try {
             // The node needs 50 periods of history. Each starts when the loop handles a batch, however late that is.
             for (int round = 0; round < 60; round++) {
-                CountDownLatch handled = new CountDownLatch(1);
-                queue.submitBatch(APPLICATION, 1, 100, true, System.nanoTime(), (_, _) -> handled.countDown());
-                handled.await();
+                pendingCount.incrementAndGet();
+                queue.submitBatch(
+                        APPLICATION, 1, 100, true, System.nanoTime(), (_, _) -> pendingCount.decrementAndGet());
+                Fixtures.waitUntil("the batch has finished", () -> pendingCount.get() == 0);
                 Thread.sleep(Duration.ofNanos(CertificateLimits.PERIOD_NANOS + 1_000_000));
             }
             Fixtures.waitUntil("the job has a limit", () -> submitRound(500));

@@ -103,6 +103,7 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [The loop's interval, and the timing of votes](iteration-timing.md)
 - [Workloads that were not tuned](untuned-workloads.md)
 - [Where late writes wait](stage-histograms.md)
+- [Where the time goes in `mail`](where-time-goes.md)
 - [Reads, procedures and the WAL on the loop's thread](run-to-completion.md)
 - [The priority of background threads](background-priority.md)
 - [Short and rare collections](short-collections.md)

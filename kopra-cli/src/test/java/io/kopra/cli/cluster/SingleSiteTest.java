@@ -371,8 +371,11 @@ class SingleSiteTest {
 
     @Test
     void listsReplaysAndDiscardsADeadLetter() throws InterruptedException {
-        QueueMessage.Builder message = QueueMessage.newBuilder().addReceiverGroupIds("receiver");
-        message.getProcedureCallBuilder().setName("absent");
+        QueueMessage.Builder message = QueueMessage.newBuilder()
+                .addReceiverGroupIds("receiver")
+                .setConditionalWrite(new ConditionalWriteBuilder()
+                        .requireValue(Key.fromText("absent"), ByteString.EMPTY)
+                        .build());
         try (KopraClient sender = new KopraClient(cluster.loadClientConfig("a"))) {
             sender.commitWrites(
                             "sender", Writes.newBuilder().addMessages(message).build(), Duration.ofSeconds(60))
@@ -387,7 +390,7 @@ class SingleSiteTest {
                 .getAsJsonObject()
                 .get("id")
                 .getAsString();
-        client.runJson("dead-letter", "replay", "receiver", id).requireError(1, "PROCEDURE_FAILED");
+        client.runJson("dead-letter", "replay", "receiver", id).requireError(1, "CONDITION_FAILED");
         client.runJson("dead-letter", "discard", "receiver", id).requireSuccess();
         assertThat(client.runJson("dead-letter", "list", "receiver")
                         .requireSuccess()

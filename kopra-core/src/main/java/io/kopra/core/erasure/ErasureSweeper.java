@@ -1,6 +1,5 @@
 package io.kopra.core.erasure;
 
-import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.proto.QueryResult;
@@ -12,6 +11,7 @@ import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.DeadLetterErasure;
 import io.kopra.core.proto.DeadLetterSender;
+import io.kopra.core.proto.DeletionState;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.PlacementRefresh;
 import io.kopra.core.proto.ResultErasure;
@@ -25,6 +25,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +45,18 @@ public final class ErasureSweeper {
     private static final int MAX_PENDING_SWEEPS = 64;
     private static final int MAX_ATTEMPT_COUNT = 3;
 
+    private static final int MAX_NAMED_RECEIVERS = 20;
+
+    /** {@code sequencePosition} is that of its message at the sender, or 0 if that is unknown. */
+    private record Letter(ByteString id, long sequencePosition) {
+        boolean isOfDeletedData(DeletionState sender) {
+            return sender.getIsDeleted() || (sequencePosition != 0 && sequencePosition < sender.getSequencePosition());
+        }
+    }
+
     /** {@code nextId} is null after the last page. */
     private record DeadLetterPage(
-            Map<String, List<ByteString>> idsBySender,
+            Map<String, List<Letter>> lettersBySender,
             @Nullable ByteString nextId) {}
 
     private final NodeRuntime runtime;
@@ -71,7 +82,7 @@ public final class ErasureSweeper {
                                     || isDeletedWithDeadLetters(header.getState()),
                             MAX_PENDING_SWEEPS,
                             (String groupId, Consumer<@Nullable String> onFinished) ->
-                                    new GroupSweep(groupId, _ -> onFinished.accept(null)).sweepDeletedGroup(),
+                                    new GroupSweep(groupId, _ -> onFinished.accept(null), () -> {}).sweepDeletedGroup(),
                             _ -> scheduleSweep())
                     .advancePass();
         }
@@ -79,16 +90,28 @@ public final class ErasureSweeper {
 
     /**
      * Erases the results of the earlier transactions of all stored groups, and the dead letters between deleted groups. {@code
-     * onFinished} gets null, or the reason for a failure.
+     * onFinished} gets null, or the reason for a failure. A live group's dead letter from a deleted sender is such a reason: it is
+     * an acknowledged message, so only an operator may discard it.
      */
     public void eraseResults(Consumer<@Nullable String> onFinished) {
+        Set<String> receiverIds = new TreeSet<>();
         replicas.storeAllReplicas(new GroupPass(
                 runtime,
                 header -> header.getLastPosition() > 0,
                 MAX_PENDING_ERASURES,
-                (String groupId, Consumer<@Nullable String> onGroupFinished) ->
-                        new GroupSweep(groupId, onGroupFinished).eraseResults(ResultErasure.getDefaultInstance()),
-                onFinished)::advancePass);
+                (String groupId, Consumer<@Nullable String> onGroupFinished) -> new GroupSweep(
+                                groupId, onGroupFinished, () -> {
+                                    if (receiverIds.size() < MAX_NAMED_RECEIVERS) {
+                                        receiverIds.add(groupId);
+                                    }
+                                })
+                        .eraseResults(ResultErasure.getDefaultInstance()),
+                failure -> onFinished.accept(
+                        failure != null || receiverIds.isEmpty()
+                                ? failure
+                                : "Groups keep dead letters that were sent before their senders' deletion, such as "
+                                        + String.join(", ", receiverIds)
+                                        + "; replay or discard those with `kopra dead-letter`"))::advancePass);
     }
 
     private void scheduleSweep() {
@@ -103,24 +126,27 @@ public final class ErasureSweeper {
         QueryResult page = rows.scanRows(Scan.newBuilder()
                 .setRange(RowSpace.DEAD_LETTERS.encodeRange(KeyRanges.createRange(startId, ByteString.EMPTY)))
                 .build());
-        Map<String, List<ByteString>> idsBySender = new LinkedHashMap<>();
+        Map<String, List<Letter>> lettersBySender = new LinkedHashMap<>();
         ByteString id = startId;
         for (Row row : page.getRowsList()) {
             id = RowSpace.decodeKey(row.getKey());
-            String senderId = StoredMessages.parseMessage(DeadLetterSender.parser(), row.getValue())
-                    .getDeadLetter()
-                    .getSenderGroupId();
-            idsBySender.computeIfAbsent(senderId, _ -> new ArrayList<>()).add(id);
+            DeadLetterSender sender = StoredMessages.parseMessage(DeadLetterSender.parser(), row.getValue());
+            lettersBySender
+                    .computeIfAbsent(sender.getDeadLetter().getSenderGroupId(), _ -> new ArrayList<>())
+                    .add(new Letter(id, sender.getSequencePosition()));
         }
-        return new DeadLetterPage(idsBySender, page.getHasMore() ? KeyRanges.computeSuccessor(id) : null);
+        return new DeadLetterPage(lettersBySender, page.getHasMore() ? KeyRanges.computeSuccessor(id) : null);
     }
 
     /** The steps for one group, which run one after the other. */
     private final class GroupSweep {
         private final String groupId;
         private final Consumer<@Nullable String> onFinished;
+        /** Runs if the group is not deleted, and so keeps a dead letter with its sender's deleted data. */
+        private final Runnable onLetterKept;
 
-        GroupSweep(String groupId, Consumer<@Nullable String> onFinished) {
+        GroupSweep(String groupId, Consumer<@Nullable String> onFinished, Runnable onLetterKept) {
+            this.onLetterKept = onLetterKept;
             this.groupId = groupId;
             this.onFinished = onFinished;
         }
@@ -158,40 +184,54 @@ public final class ErasureSweeper {
 
         private void eraseDeadLetters(@Nullable ByteString startId) {
             replicas.withReplica(groupId, replica -> {
-                if (startId != null && replica.hasRows() && isDeletedWithDeadLetters(replica.getState())) {
+                if (startId != null && replica.hasRows() && replica.getState().getDeadLetterCount() > 0) {
                     replicas.queryRows(
                             replica,
                             rows -> readDeadLetters(rows, startId),
-                            page -> checkSenders(page.idsBySender().entrySet().iterator(), page.nextId()));
+                            page -> checkSenders(
+                                    page.lettersBySender().entrySet().iterator(), page.nextId()));
                 } else {
                     onFinished.accept(null);
                 }
             });
         }
 
-        private void checkSenders(Iterator<Map.Entry<String, List<ByteString>>> senders, @Nullable ByteString nextId) {
+        private void checkSenders(Iterator<Map.Entry<String, List<Letter>>> senders, @Nullable ByteString nextId) {
             if (!senders.hasNext()) {
                 eraseDeadLetters(nextId);
                 return;
             }
-            Map.Entry<String, List<ByteString>> sender = senders.next();
+            Map.Entry<String, List<Letter>> sender = senders.next();
             submitCall(
                     sender.getKey(),
                     Call.newBuilder().setDeadLetterErasure(DeadLetterErasure.getDefaultInstance()),
                     1,
                     result -> {
-                        if (StoredMessages.parseMessage(BoolValue.parser(), result)
-                                .getValue()) {
-                            submitCall(
-                                    groupId,
-                                    Call.newBuilder()
-                                            .setDeadLetterErasure(DeadLetterErasure.newBuilder()
-                                                    .addAllDeadLetterIds(sender.getValue())),
-                                    1,
-                                    _ -> checkSenders(senders, nextId));
-                        } else {
+                        DeletionState deletion = StoredMessages.parseMessage(DeletionState.parser(), result);
+                        List<ByteString> ids = sender.getValue().stream()
+                                .filter(letter -> letter.isOfDeletedData(deletion))
+                                .map(Letter::id)
+                                .toList();
+                        if (ids.isEmpty()) {
                             checkSenders(senders, nextId);
+                        } else {
+                            discardLetters(ids, () -> checkSenders(senders, nextId));
                         }
+                    });
+        }
+
+        private void discardLetters(List<ByteString> ids, Runnable nextStep) {
+            submitCall(
+                    groupId,
+                    Call.newBuilder()
+                            .setDeadLetterErasure(DeadLetterErasure.newBuilder().addAllDeadLetterIds(ids)),
+                    1,
+                    result -> {
+                        if (!StoredMessages.parseMessage(DeletionState.parser(), result)
+                                .getIsDeleted()) {
+                            onLetterKept.run();
+                        }
+                        nextStep.run();
                     });
         }
 

@@ -6,6 +6,7 @@ import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.queue.OutboxReader.Payload;
 import io.kopra.core.queue.OutboxReader.PayloadRequest;
 import io.kopra.core.transaction.OutboxKeys;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
@@ -14,6 +15,9 @@ import java.util.function.Consumer;
  * returned, and then starts again from the first unacknowledged message with a window of one.
  */
 final class DeliveryStream {
+    /** Until a message has this age, a retryable refusal delays it and the stream's later messages. */
+    static final Duration MAX_DEFERRAL = Duration.ofHours(1);
+
     private static final int INITIAL_WINDOW_MESSAGES = 32;
     private static final int MAX_WINDOW_MESSAGES = 1_024;
     private static final long MAX_WINDOW_BYTES = 2 << 20;
@@ -108,7 +112,7 @@ final class DeliveryStream {
      *
      * @param isInherited whether an earlier stream or leader may have sent the message
      */
-    Delivery.Builder startDelivery(String senderGroupId, Payload payload, boolean isInherited) {
+    Delivery.Builder startDelivery(String senderGroupId, Payload payload, boolean isInherited, long wallMillis) {
         Delivery.Builder delivery = Delivery.newBuilder()
                 .setSenderGroupId(senderGroupId)
                 .setSequence(payload.sequence())
@@ -117,6 +121,8 @@ final class DeliveryStream {
                 .setAuthority(payload.message().getAuthority())
                 .setIsBroadcast(payload.isBroadcast())
                 .setIsRedelivery(isInherited || !OutboxKeys.isBefore(attemptedSequence, payload.sequence()));
+        delivery.setMayBeDeferred(!delivery.getIsRedelivery()
+                || wallMillis - payload.message().getEnqueuedMillis() < MAX_DEFERRAL.toMillis());
         if (!unacknowledgedSequences.isEmpty()) {
             delivery.setPredecessor(unacknowledgedSequences.getLast());
         }

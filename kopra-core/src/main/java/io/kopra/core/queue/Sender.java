@@ -328,7 +328,7 @@ final class Sender {
                         .setGroupId(stream.getReceiverGroupId())
                         .setTimeoutMillis(CALL_TIMEOUT_MILLIS + payload.sizeBytes() / BYTES_PER_MILLISECOND))
                 .setIsPrivileged(true)
-                .setDelivery(stream.startDelivery(groupId, payload, isInherited(payload))
+                .setDelivery(stream.startDelivery(groupId, payload, isInherited(payload), host.getWallMillis())
                         .setGeneration(generation))
                 .build();
         budget.startDelivery();

@@ -1,22 +1,25 @@
 package io.kopra.core.transaction;
 
-import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Row;
 import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.DeadLetterErasure;
+import io.kopra.core.proto.DeletionState;
 import io.kopra.core.proto.ResultErasure;
+import io.kopra.core.proto.StoredDeadLetter;
 import io.kopra.core.proto.TransactionRecord;
 
 /** Evaluates the calls of an {@link io.kopra.core.erasure.ErasureSweeper}.  */
 final class ErasureSteps {
     private static final int MAX_PAGES_PER_STEP = 8;
+    private static final String ERASED_ERROR_TEXT = "The error's text is erased; a replay shows it again";
 
     private ErasureSteps() {}
 
@@ -29,6 +32,12 @@ final class ErasureSteps {
                     .build());
         }
         ResultErasure.Builder nextStep = step.toBuilder();
+        if (RowSpace.DEAD_LETTERS.containsKey(step.getStartKey())) {
+            return finishStep(
+                    nextStep.setStartKey(eraseErrorTexts(step.getStartKey(), entry))
+                            .build(),
+                    entry);
+        }
         if (step.getStartKey().isEmpty()) {
             nextStep.setLastPosition(entry.getContext().getClientPosition())
                     .setLastTransactionMillis(entry.getState().getHighestTransactionMillis());
@@ -44,6 +53,9 @@ final class ErasureSteps {
                 pageCount++) {
             visitPage(nextStep, entry);
         }
+        if (nextStep.getStartKey().isEmpty() && entry.getState().getDeadLetterCount() > 0) {
+            nextStep.setStartKey(RowSpace.DEAD_LETTERS.encodeKey(ByteString.EMPTY));
+        }
         return finishStep(nextStep.build(), entry);
     }
 
@@ -55,11 +67,31 @@ final class ErasureSteps {
                 Inbox.removeDeadLetter(id, entry);
             }
         }
-        ByteString result = BoolValue.of(isDeleted).toByteString();
+        DeletionState.Builder deletion = DeletionState.newBuilder().setIsDeleted(isDeleted);
+        if (entry.getState().hasLastDeletion() && entry.getState().getRunningGeneration() == 0) {
+            deletion.setSequencePosition(OutboxKeys.computeSequencePosition(
+                    entry.getState(), entry.getState().getLastDeletion().getLogPosition()));
+        }
+        ByteString result = deletion.build().toByteString();
         return entry.hasMutations()
                 ? entry.buildAppend(entry.createResponse().setResult(result).build())
                 : new Evaluation.Answer(
                         entry.getContext().createResponse().setResult(result).build());
+    }
+
+    /** A handler's error may quote a row. Returns the stored key of the next page of dead letters, or an empty key. */
+    private static ByteString eraseErrorTexts(ByteString startKey, EntryBuilder entry) {
+        QueryResult page = ResultEraser.scanPage(RowSpace.DEAD_LETTERS, startKey, entry);
+        for (Row row : page.getRowsList()) {
+            StoredDeadLetter.Builder letter = Inbox.decodeDeadLetter(row.getValue(), entry).toBuilder();
+            RequestError error = letter.getDeadLetter().getError();
+            if (!error.equals(Evaluator.RECEIVER_DELETED) && !error.getMessage().equals(ERASED_ERROR_TEXT)) {
+                letter.getDeadLetterBuilder().setError(KopraException.createError(error.getCode(), ERASED_ERROR_TEXT));
+                entry.addMutation(RowSpace.DEAD_LETTERS.createPut(
+                        row.getKey(), letter.build().toByteString()));
+            }
+        }
+        return page.getHasMore() ? ResultEraser.encodeNextKey(RowSpace.DEAD_LETTERS, page) : ByteString.EMPTY;
     }
 
     private static void visitPage(ResultErasure.Builder step, EntryBuilder entry) {
@@ -96,7 +128,7 @@ final class ErasureSteps {
                 || (!id.isNamed() && id.getCreationTimeMillis() > step.getLastTransactionMillis());
     }
 
-    /** No read shows transaction records, so the entry takes no client position. */
+    /** No transaction reads these rows, so the entry takes no client position. */
     private static Evaluation finishStep(ResultErasure result, EntryBuilder entry) {
         Response response = entry.getContext()
                 .createResponse()

@@ -274,11 +274,11 @@ public final class Evaluator {
 
     /**
      * Ends a commit that changes nothing, and takes no position. A repeat of a success must not execute, so that gets a record.
-     * The refusal of a first copy needs none, and nodes repeat no answered commit of the system group.
+     * The refusal of a first copy needs one only if the call says so, and nodes repeat no answered commit of the system group.
      */
     private Evaluation finishWithoutWrites(Call call, Response response, EntryBuilder entry) {
         if (!mayHaveOtherCopy(call.getRequest().getCommit())
-                && (response.hasError()
+                && ((response.hasError() && !call.getNeedsRefusalRecord())
                         || ShardRecords.isSystemGroup(call.getRequest().getGroupId()))) {
             return new Evaluation.Answer(response);
         }
@@ -292,6 +292,9 @@ public final class Evaluator {
      * two exceptions: clients take {@code PERMISSION_DENIED} as final only above that position, and a retry token is a visible history id.
      */
     private static boolean needsPosition(Call call, RequestError error, EvaluationContext context) {
+        if (call.getNeedsRefusalRecord() && error.getIsRetryable()) {
+            return true;
+        }
         return mayHaveOtherCopy(call.getRequest().getCommit())
                 && (context.getClientPosition() > 0
                         || ShardRecords.isSystemGroup(call.getRequest().getGroupId())
@@ -354,13 +357,19 @@ public final class Evaluator {
             } catch (KopraException exception) {
                 entry = new EntryBuilder(context, call);
                 error = exception.getError();
+                if (error.getIsRetryable() && delivery.getMayBeDeferred()) {
+                    return createAnswer(context, error);
+                }
             }
         }
         // A deletion by release 0.2.0 has not discarded the group's messages to itself.
         boolean isDeletedData =
                 context.state().getIsDeleted() && delivery.getSenderGroupId().equals(groupId);
         if (error != null && !isDeletedData) {
-            Inbox.addDeadLetter(delivery, message, groupId, error, entry);
+            long sequencePosition = isVersionEnabled.test(ClusterVersions.RELEASE_0_7)
+                    ? delivery.getSequence().getPosition()
+                    : 0;
+            Inbox.addDeadLetter(delivery, message, groupId, error, sequencePosition, entry);
         }
         Inbox.raiseMark(mark, delivery.getSequence(), entry);
         entry.getState().clearIsUnwritten();

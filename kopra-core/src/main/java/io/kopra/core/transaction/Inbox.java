@@ -64,13 +64,19 @@ final class Inbox {
 
     /** {@code message} is that of {@code delivery}, decoded. */
     static void addDeadLetter(
-            Delivery delivery, QueueMessage message, String groupId, RequestError error, EntryBuilder entry) {
+            Delivery delivery,
+            QueueMessage message,
+            String groupId,
+            RequestError error,
+            long sequencePosition,
+            EntryBuilder entry) {
         StoredDeadLetter deadLetter = StoredDeadLetter.newBuilder()
                 .setDeadLetter(DeadLetter.newBuilder()
                         .setSenderGroupId(delivery.getSenderGroupId())
                         .setMessage(message.toBuilder().addReceiverGroupIds(groupId))
                         .setError(error))
                 .setAuthority(delivery.getAuthority())
+                .setSequencePosition(sequencePosition)
                 .build();
         storeDeadLetter(deadLetter, 0, entry);
     }

@@ -284,10 +284,15 @@ public final class WritePipeline {
                 .setHistoryId(HistoryChain.computeEntryId(
                         previousId, localVoter.hashProposer(replica), Placements.encodeSites(placement)))
                 .clearBallotHash();
-        if (replica.getLastPosition() <= state.getHiddenEntryCount()
-                && !ShardRecords.isSystemGroup(replica.getGroupId())) {
-            // The group stays at position 0.
-            HiddenEntries.hideEntry(state, HistoryIds.NONE);
+        if (!ShardRecords.isSystemGroup(replica.getGroupId())) {
+            if (replica.getLastPosition() <= state.getHiddenEntryCount()) {
+                // The group stays at position 0.
+                HiddenEntries.hideEntry(state, HistoryIds.NONE);
+            } else if (changesOnlyReaders(replica.getLatestPlacement(), placement)) {
+                HiddenEntries.hideEntry(
+                        state,
+                        HiddenEntries.convertToVisibleId(previousId, replica.getStateAt(replica.getLastPosition())));
+            }
         }
         proposeEntries(
                 replica,
@@ -295,6 +300,14 @@ public final class WritePipeline {
                         .setState(state)
                         .setPreviousHistoryId(previousId)
                         .build()));
+    }
+
+    private static boolean changesOnlyReaders(Placement previous, Placement next) {
+        return previous.getReaderSites() != next.getReaderSites()
+                && previous.toBuilder()
+                        .setReaderSites(next.getReaderSites())
+                        .build()
+                        .equals(next);
     }
 
     private void proposeEntries(Replica replica, List<Entry> entries) {

@@ -71,6 +71,36 @@ class OutboxDispatcherTest {
     }
 
     @Test
+    void retryableRefusalDelaysTheMessageAndKeepsTheOrder() {
+        network.isQuotaFull = true;
+        List<String> arguments = List.of("first", "large", "last");
+        arguments.forEach(argument -> network.sendMessage(argument, List.of(RECEIVER_ID)));
+        network.runForMillis(60_000);
+        network.changeLeader();
+        network.runForMillis(60_000);
+        assertThat(network.listApplied(RECEIVER_ID)).containsExactly("first");
+
+        network.isQuotaFull = false;
+        network.runForMillis(2_000);
+
+        assertThat(network.listApplied(RECEIVER_ID)).isEqualTo(arguments);
+        assertThat(network.getGroup(RECEIVER_ID).state.getDeadLetterCount()).isZero();
+        assertDrained();
+    }
+
+    @Test
+    void lastingRetryableRefusalMakesADeadLetter() {
+        network.isQuotaFull = true;
+        List.of("large", "last").forEach(argument -> network.sendMessage(argument, List.of(RECEIVER_ID)));
+
+        network.runForMillis(DeliveryStream.MAX_DEFERRAL.plusSeconds(2).toMillis());
+
+        assertThat(network.listApplied(RECEIVER_ID)).containsExactly("last");
+        assertThat(network.getGroup(RECEIVER_ID).state.getDeadLetterCount()).isOne();
+        assertDrained();
+    }
+
+    @Test
     void pipelinesMessagesToOneReceiver() {
         List<String> arguments = createNames("message", 2_000);
         arguments.forEach(argument -> network.sendMessage(argument, List.of(RECEIVER_ID)));

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.KopraException;
+import io.kopra.api.ProcedureRefusedException;
 import io.kopra.api.RowReader;
 import io.kopra.api.Transaction;
 import io.kopra.api.proto.ErrorCode;
@@ -52,6 +53,7 @@ final class TestNetwork implements OutboxHost {
     int refusalCount;
     long sentBytes;
     boolean isHandlerBroken;
+    boolean isQuotaFull;
     int deliveryCount;
     int redeliveryCount;
     long maxInFlightBytes;
@@ -227,6 +229,9 @@ final class TestNetwork implements OutboxHost {
         transaction.putValue(LOG_KEY, log.concat(encodeText(text + "\n")));
         if (isHandlerBroken && text.equals("broken")) {
             throw new IllegalStateException("broken");
+        }
+        if (isQuotaFull && text.equals("large")) {
+            throw ProcedureRefusedException.createRetryable("OVER_QUOTA", "The quota is full");
         }
         if (text.startsWith(">")) {
             transaction.enqueueCall(text.substring(1), TestCalls.PROCEDURE_NAME, encodeText("relayed"));

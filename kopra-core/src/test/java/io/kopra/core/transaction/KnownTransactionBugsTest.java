@@ -7,13 +7,10 @@ import static io.kopra.core.transaction.TestCalls.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.kopra.api.ConditionalWriteBuilder;
 import io.kopra.api.Counters;
 import io.kopra.api.Key;
-import io.kopra.api.ProcedureRefusedException;
 import io.kopra.api.TimerChanges;
 import io.kopra.api.proto.CommitRequest;
-import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ExportGroup;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.Query;
@@ -21,10 +18,8 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.TimerChange;
 import io.kopra.api.proto.Writes;
-import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.MessageSequence;
-import io.kopra.core.proto.ResultErasure;
 import io.kopra.junit.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
@@ -46,25 +41,6 @@ class KnownTransactionBugsTest {
         transaction.putValue(Key.fromText("other"), ByteString.EMPTY);
         return value;
     });
-
-    @Test
-    @KnownBug(name = "late_refusal_is_not_final", failure = "the code of the pending resend")
-    void finalRefusalOfTheFirstCopyDecidesItsResend() {
-        CommitRequest.Builder commit = createCommit()
-                .setConditionalWrite(new ConditionalWriteBuilder()
-                        .requireAbsent(SECRET_KEY)
-                        .addLong(Key.fromText("count"), 1)
-                        .build());
-        commitCall(createCall(createPut("secret", SECRET)));
-        assertThat(group.submitCall(createCall(commit)).getError().getCode()).isEqualTo(ErrorCode.CONDITION_FAILED);
-        deleteSecretRow();
-
-        Response response = group.submitCall(createCall(commit.setIsResend(true)));
-
-        assertThat(response.getError().getCode())
-                .as("the code of the pending resend")
-                .isEqualTo(ErrorCode.CONDITION_FAILED);
-    }
 
     @Test
     @KnownBug(name = "results_keep_deleted_rows", failure = "the transaction records after eight days")
@@ -106,43 +82,6 @@ class KnownTransactionBugsTest {
                 .map(row -> TimerChanges.parseTimer(row.getValue()).getIsSuspended())
                 .as("the timers after the restore")
                 .containsExactly(true);
-    }
-
-    @Test
-    @KnownBug(name = "erasure_keeps_value_in_dead_letter_error", failure = "the dead letters after the erasure")
-    void requestedErasureRemovesADeletedValueFromTheErrorOfADeadLetter() {
-        commitCall(createCall(createPut("secret", SECRET)));
-        commitCall(createDelivery("refuse", 1).build());
-        assertThat(group.state.getDeadLetterCount()).isOne();
-        deleteSecretRow();
-
-        ResultErasure step = ResultErasure.getDefaultInstance();
-        do {
-            Response response = commitCall(createCall(createCommit()).toBuilder()
-                    .setResultErasure(step)
-                    .build());
-            step = StoredMessages.parseMessage(ResultErasure.parser(), response.getResult());
-        } while (!step.getStartKey().isEmpty());
-
-        assertThat(listStoredValues(RowSpace.DEAD_LETTERS))
-                .as("the dead letters after the erasure")
-                .noneMatch(value -> value.contains(SECRET));
-    }
-
-    @Test
-    @KnownBug(
-            name = "message_becomes_dead_letter_after_temporary_failure",
-            failure = "the dead letters after one attempt")
-    void retryableRefusalMakesNoDeadLetterAtTheFirstAttempt() {
-        TestGroup receiver = new TestGroup((_, _) -> {
-            throw ProcedureRefusedException.createRetryable("OVER_QUOTA", "The quota is full");
-        });
-
-        receiver.submitCall(createDelivery("", 1).build());
-
-        assertThat(receiver.state.getDeadLetterCount())
-                .as("the dead letters after one attempt")
-                .isZero();
     }
 
     @Test

@@ -49,6 +49,7 @@ final class ClientConnection {
     private final AtomicLong unfinishedBytes = new AtomicLong();
 
     private volatile boolean isLive;
+    private volatile boolean isGrpc;
 
     /** The client runs on this machine, so a pause that this node's clock misses would stop the client's clock too. */
     private volatile boolean isLocal;
@@ -81,6 +82,14 @@ final class ClientConnection {
 
     static ClientConnection getConnection(Attributes callAttributes) {
         return Objects.requireNonNull(callAttributes.get(KEY));
+    }
+
+    void markGrpc() {
+        isGrpc = true;
+    }
+
+    boolean isGrpc() {
+        return isGrpc;
     }
 
     long getId() {

@@ -78,6 +78,7 @@ final class GrpcConnections extends ServerTransportFilter {
     boolean tryAddSocket(Channel socket, Credential credential) {
         Endpoints endpoints = new Endpoints(socket.localAddress(), socket.remoteAddress());
         ClientConnection connection = service.openConnection(socket, credential);
+        connection.markGrpc();
         connections.put(endpoints, connection);
         socket.closeFuture().addListener(_ -> connections.remove(endpoints, connection));
         return !isDraining;

@@ -273,6 +273,7 @@ public final class RequestQueue {
         private Call describeCaller(Call.Builder call) {
             return call.setClockEvidence(clockEvidence)
                     .setConnectionId(connection.getId())
+                    .setNeedsRefusalRecord(connection.isGrpc())
                     .setCertificateId(flow.certificateId())
                     .setKeyId(connection.getCredential().getKeyId())
                     .setGroupPrefix(identity.groupPrefix())

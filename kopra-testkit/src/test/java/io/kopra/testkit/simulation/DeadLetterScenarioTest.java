@@ -130,15 +130,7 @@ class DeadLetterScenarioTest {
     @Test
     void deletedGroupKeepsADeadLetterOnlyUntilItsSenderIsDeleted() {
         createDeadLetters(List.of("receiver"));
-        List<Optional<String>> failures = new ArrayList<>();
-        script.getMachine(A)
-                .runOnNode(node -> node.prepareErasure(
-                        PrepareErasureRequest.newBuilder()
-                                .setErasesResults(true)
-                                .build(),
-                        failure -> failures.add(Optional.ofNullable(failure))));
-        script.runUntil(() -> !failures.isEmpty());
-        assertThat(failures).containsExactly(Optional.empty());
+        assertThat(eraseResults()).isEmpty();
         assertThat(listCountsBySite().getFirst()).isEqualTo(1);
 
         commitToGroups(List.of(GROUP_ID), DELETION);
@@ -148,8 +140,51 @@ class DeadLetterScenarioTest {
         script.auditCluster();
     }
 
+    @Test
+    void erasureFailsWhileALiveGroupKeepsADeadLetterOfADeletedSender() {
+        List<String> receiverIds = List.of("receiver");
+        createDeadLetters(receiverIds);
+        script.commitWrites(A, receiverIds, 1);
+        assertThat(eraseResults()).isEmpty();
+
+        commitToGroups(List.of(GROUP_ID), DELETION);
+
+        assertThat(eraseResults()).get().asString().contains("dead letters", "receiver");
+        assertThat(listCountsBySite().getFirst()).isEqualTo(1);
+    }
+
+    @Test
+    void erasureDiscardsOnlyTheLettersFromBeforeTheDeletionOfASenderThatWasWrittenAgain() {
+        createDeadLetters(List.of("receiver"));
+        commitToGroups(List.of(GROUP_ID), DELETION);
+        sendMessages(List.of("receiver"));
+        assertThat(listCountsBySite().getFirst()).isEqualTo(2);
+
+        assertThat(eraseResults()).isEmpty();
+
+        assertThat(listCountsBySite().getFirst()).isEqualTo(1);
+        script.auditCluster();
+    }
+
+    /** Returns the reason for a failure. */
+    private Optional<String> eraseResults() {
+        List<Optional<String>> failures = new ArrayList<>();
+        script.getMachine(A)
+                .runOnNode(node -> node.prepareErasure(
+                        PrepareErasureRequest.newBuilder()
+                                .setErasesResults(true)
+                                .build(),
+                        failure -> failures.add(Optional.ofNullable(failure))));
+        script.runUntil(() -> !failures.isEmpty());
+        return failures.getFirst();
+    }
+
     private void createDeadLetters(List<String> receiverIds) {
         commitToGroups(receiverIds, DELETION);
+        sendMessages(receiverIds);
+    }
+
+    private void sendMessages(List<String> receiverIds) {
         ActionRegistry registry = script.testbed.registry();
         Action sender = registry.createAction(new Action.Send(receiverIds, registry.createAction(), true));
         script.awaitSuccesses(List.of(script.execute(A, script.createWrite(GROUP_ID, sender))));

@@ -21,9 +21,6 @@ import io.kopra.core.replica.StoreKeys;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
 import io.kopra.testkit.simulation.cluster.Machine;
-import io.kopra.testkit.simulation.workload.Action;
-import io.kopra.testkit.simulation.workload.ActionRegistry;
-import io.kopra.testkit.simulation.workload.Ledger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,29 +30,6 @@ import org.junit.jupiter.api.Test;
 
 /** The open bugs that keep a deleted group's data. */
 class KnownErasureScenarioTest {
-    @Test
-    @KnownBug(name = "dead_letters_keep_deleted_senders_data", failure = "the dead letters of the live receiver")
-    void erasureDiscardsADeletedGroupsMessageAtALiveReceiver() {
-        ScriptedCluster script = ScriptedCluster.startWithGroup();
-        List<String> receiverIds = List.of("receiver");
-        script.createGroups(receiverIds);
-        script.commitWrites(A, receiverIds, 1);
-        ActionRegistry registry = script.testbed.registry();
-        Action failingAction = registry.createAction(Ledger.COUNT_KEY, List.of(), List.of(), 0, 0);
-        script.awaitSuccesses(List.of(script.execute(
-                A,
-                script.createWrite(
-                        GROUP_ID, registry.createAction(new Action.Send(receiverIds, failingAction, true))))));
-        script.runUntil(() -> script.describeReplica("receiver", A).getDeadLetterCount() == 1);
-        deleteGroup(script);
-
-        assertThat(listErasureFailures(script, script.cluster.getMachines())).isEmpty();
-
-        assertThat(script.describeReplica("receiver", A).getDeadLetterCount())
-                .as("the dead letters of the live receiver")
-                .isZero();
-    }
-
     @Test
     @KnownBug(name = "removed_node_keeps_data", failure = "the erasure's failures while the removed node has the rows")
     void erasureFailsWhileAStoppedAndRemovedNodeHasTheRows() {

@@ -45,6 +45,10 @@ class UnwrittenGroupScenarioTest {
 
         assertThat(script.describeReplica(ABSENT_ID, site).getHomeSite()).isEqualTo(Character.toString('a' + site));
         assertThat(script.readCount(ABSENT_ID, site)).isEqualTo(1);
+        assertThat(script.execute(site, script.createRead(ABSENT_ID))
+                        .awaitResponse()
+                        .getPosition())
+                .isEqualTo(1);
         script.auditCluster();
     }
 

@@ -32,6 +32,8 @@
     <netty.version>4.2.21.Final</netty.version>
     <grpc.version>1.85.1</grpc.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <!-- One JVM for every eight cores, and at least one. A test may start five nodes. -->
+    <test.forkCount>0.125C</test.forkCount>
     <errorprone.options>-XepExcludedPaths:.*/generated-(test-)?sources/.* -XepOpt:NullAway:AnnotatedPackages=io.kopra -XepOpt:NullAway:JSpecifyMode=true</errorprone.options>
   </properties>
 
@@ -109,8 +111,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
-          <!-- One JVM for every eight cores, and at least one. A test may start five nodes. -->
-          <forkCount>0.125C</forkCount>
+          <forkCount>${test.forkCount}</forkCount>
         </configuration>
       </plugin>
     </plugins>

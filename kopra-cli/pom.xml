@@ -6,6 +6,7 @@
   <description>Commands, local cluster and WAN proxy</description>
 
   <properties>
+    <test.forkCount>0.1875C</test.forkCount>
     <mail-server.directory>${project.basedir}/../kopra-mail-server/target</mail-server.directory>
     <distribution.format>tar.gz</distribution.format>
     <distribution.name>kopra-${project.version}</distribution.name>

@@ -5,6 +5,6 @@
 **Cause.** The event loop wrote through a synchronous `ConsoleHandler`.
 
 **Fix.** `AsyncLogHandler` queues 1 MiB for a writer thread, drops the rest, and logs the count later. A halt or stop waits at most 1 s for it.
-The JVM's own warnings use `-Xlog:async`. The separate asynchronous path for slow requests is deleted. A procedure that prints to a blocked stream still blocks its own call.
+The JVM's own warnings use `-Xlog:async`. The separate asynchronous path for slow requests is deleted.
 
 **Test.** `AsyncLogHandlerTest`. On real processes with full pipes, both remaining sites commit after the third is killed.

@@ -22,6 +22,15 @@ The first breaks procedures that follow the manual, which is worse than one node
 - It looks at the stack once for each 512 KiB that the call allocates beyond its limit, so a static initializer pays for few stack traces.
 
 The interval varies, because a fixed one can fall on the same helper of a regular recursion every time. The cost, a thread-local read for each method of a procedure jar, was not measured.
-A callback that the JDK calls in a loop, as in `Stream.generate`, is not recursive and is still not stopped.
+A callback that the JDK calls in a loop, as in `Stream.generate`, is not recursive, so that fix did not stop it.
 
 **Tests.** `SupervisedProcedureTest.stopsARecursionThatAllocatesTooManySmallArrays` and `stopsARecursionThatAllocatesTooManyObjects`, which failed before the fix.
+
+## Callbacks (`procedure_ends_node`)
+
+A stop now [discards the version's classes](stopped_call_fails_later_calls.md), so a lock that it leaks harms no later call, and the first two restrictions lost their reason.
+A stopped call now throws at the entry of any method, lambdas included, once it has allocated a further 512 KiB or entered 65,536 methods. `finally` blocks get that allowance again after each throw.
+This stops `Stream.generate` with a callback of the jar, for memory and for a timeout. The tests are the cases `allocate-in-callback` and `spin-in-callback` of `SupervisedProcedureTest`.
+
+**Still open:** code that never enters the jar, such as `"x".repeat(1 << 30)`, reflection or native code. No check can run there. Surviving the `OutOfMemoryError` is unsafe, because any thread of the node can get it instead.
+The one complete fix runs every call of a jar in a child process, [at this cost](../procedure-isolation.md).

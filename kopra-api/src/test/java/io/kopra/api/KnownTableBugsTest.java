@@ -1,14 +1,12 @@
 package io.kopra.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.table.IndexDeclaration;
 import io.kopra.api.table.Selection;
 import io.kopra.api.table.Table;
 import io.kopra.api.testproto.OldPayment;
-import io.kopra.api.testproto.Order;
 import io.kopra.api.testproto.Payment;
 import io.kopra.junit.KnownBug;
 import org.junit.jupiter.api.Test;
@@ -39,22 +37,5 @@ class KnownTableBugsTest {
         assertThat(table.getLocalIndex("card").readRows(transaction, Selection.matchPrefix("1234")))
                 .as("the rows with the replaced member")
                 .isEmpty();
-    }
-
-    @Test
-    @KnownBug(name = "invalid_unicode_gives_false_duplicate_key", failure = "the put of another value")
-    void valueWithAnUnpairedSurrogateIsNoDuplicateOfAnother() {
-        Table<Order> table = Table.createBuilder("order", Order.getDefaultInstance())
-                .setPrimaryKey("id")
-                .addIndex(IndexDeclaration.declareUnique("number", "number"))
-                .build();
-        table.putRow(
-                transaction, Order.newBuilder().setId(1).setNumber("Ann\uD83D").build());
-
-        assertThatCode(() -> table.putRow(
-                        transaction,
-                        Order.newBuilder().setId(2).setNumber("Ann?").build()))
-                .as("the put of another value")
-                .doesNotThrowAnyException();
     }
 }

@@ -15,6 +15,7 @@ import io.kopra.api.table.Selection;
 import io.kopra.api.table.Table;
 import io.kopra.api.testproto.OldOrder;
 import io.kopra.api.testproto.Order;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -55,13 +56,27 @@ class TableTest {
                 .setPrimaryKey("java_package")
                 .build();
         FileOptions latin1Name = FileOptions.newBuilder()
-                .setJavaPackageBytes(ByteString.copyFrom("Müller", "ISO-8859-1"))
+                .setJavaPackageBytes(ByteString.copyFrom("Müller", StandardCharsets.ISO_8859_1))
                 .build();
 
         assertThatThrownBy(() -> runTransaction(transaction -> PLAIN.putRow(transaction, cutName)))
                 .hasMessageContaining("unpaired surrogate");
         assertThatThrownBy(() -> runTransaction(transaction -> proto2Table.putRow(transaction, latin1Name)))
                 .hasMessageContaining("java_package is not valid UTF-8");
+    }
+
+    @Test
+    void uniqueValueThatIsNotUnicodeIsRefused() {
+        Table<Order> table = Table.createBuilder("order", Order.getDefaultInstance())
+                .setPrimaryKey("id")
+                .addIndex(declareUnique("number", "number"))
+                .build();
+        Order cutNumber = Order.newBuilder().setId(1).setNumber("Ann\uD83D").build();
+
+        assertThatThrownBy(() -> runTransaction(transaction -> table.putRow(transaction, cutNumber)))
+                .hasMessageContaining("number has an unpaired surrogate");
+        runTransaction(transaction -> table.putRow(
+                transaction, Order.newBuilder().setId(2).setNumber("Ann?").build()));
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.kopra.api.table;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -39,24 +40,34 @@ final class EncodedRows {
     }
 
     /**
-     * Returns the text of {@code field}, which is present and not repeated, as {@code row} has it. The encoder replaces an unpaired
-     * surrogate, and the decoder invalid UTF-8, so either would give distinct rows one key.
+     * Throws unless every text of {@code field} is valid Unicode. The encoder replaces an unpaired surrogate, and the decoder invalid
+     * UTF-8, so either would give distinct texts one key.
      */
-    static String readExactText(Message row, ByteString encodedRow, KeyField field) {
-        KeyField bytesField = field.toBuilder().setType(Kind.TYPE_BYTES).build();
-        Object value = row;
+    static void checkUnicode(Message row, ByteString encodedRow, KeyField field) {
+        List<Object> values = List.of(row);
         String fieldName = "";
         for (KeyField.Step step : field.getPathList()) {
-            Message message = (Message) value;
-            FieldDescriptor descriptor = message.getDescriptorForType().findFieldByNumber(step.getFieldNumber());
-            fieldName = descriptor.getFullName();
-            value = message.getField(descriptor);
+            List<Object> children = new ArrayList<>();
+            for (Object value : values) {
+                Message message = (Message) value;
+                FieldDescriptor descriptor = message.getDescriptorForType().findFieldByNumber(step.getFieldNumber());
+                fieldName = descriptor.getFullName();
+                children.addAll(
+                        descriptor.isRepeated()
+                                ? (List<?>) message.getField(descriptor)
+                                : List.of(message.getField(descriptor)));
+            }
+            values = children;
         }
+        KeyField bytesField = field.toBuilder().setType(Kind.TYPE_BYTES).build();
         checkArgument(
-                ((ByteString) extractValues(encodedRow, bytesField).get(0)).isValidUtf8(),
+                extractValues(encodedRow, bytesField).stream().allMatch(text -> ((ByteString) text).isValidUtf8()),
                 "The key field %s is not valid UTF-8",
                 fieldName);
-        return (String) value;
+        checkArgument(
+                values.stream().allMatch(text -> UTF_8.newEncoder().canEncode((String) text)),
+                "The key field %s has an unpaired surrogate",
+                fieldName);
     }
 
     /** Returns an encoded row that has only the fields with {@code fieldNumbers}. */

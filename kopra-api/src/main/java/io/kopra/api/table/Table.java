@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Field.Kind;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -89,7 +90,7 @@ public final class Table<R extends Message> {
 
     /** Inserts or replaces the row, with its entries in all of the group's indexes. It may throw {@link #DUPLICATE_KEY}. */
     public void putRow(Transaction transaction, R row) {
-        ByteString value = row.toByteString();
+        ByteString value = encodeRow(row);
         writeRows(transaction, Collections.singletonMap(computeRowKey(row, value), value));
     }
 
@@ -97,7 +98,7 @@ public final class Table<R extends Message> {
     public void putRows(Transaction transaction, Collection<R> rows) {
         Map<Key, @Nullable ByteString> values = new LinkedHashMap<>();
         for (R row : rows) {
-            ByteString value = row.toByteString();
+            ByteString value = encodeRow(row);
             values.put(computeRowKey(row, value), value);
         }
         writeRows(transaction, values);
@@ -245,14 +246,29 @@ public final class Table<R extends Message> {
         }
     }
 
+    private ByteString encodeRow(R row) {
+        ByteString value = row.toByteString();
+        for (IndexLayout layout : declaredSchema.getLayouts()) {
+            for (KeyField field : layout.definition().getFieldsList()) {
+                if (layout.definition().getIsUnique() && field.getType() == Kind.TYPE_STRING) {
+                    EncodedRows.checkUnicode(row, value, field);
+                }
+            }
+        }
+        return value;
+    }
+
     private Key computeRowKey(R row, ByteString encodedRow) {
+        for (KeyField field : primaryKey) {
+            if (field.getType() == Kind.TYPE_STRING) {
+                EncodedRows.checkUnicode(row, encodedRow, field);
+            }
+        }
         Object[] elements = new Object[primaryKey.size()];
         for (int index = 0; index < elements.length; index++) {
             List<Object> values = EncodedRows.extractValues(encodedRow, primaryKey.get(index));
             checkArgument(!values.isEmpty(), "The row lacks field %s of the primary key of table '%s'", index, name);
-            elements[index] = values.get(0) instanceof String
-                    ? EncodedRows.readExactText(row, encodedRow, primaryKey.get(index))
-                    : values.get(0);
+            elements[index] = values.get(0);
         }
         return keyPrefix.appendElements(elements);
     }

@@ -9,11 +9,14 @@ import io.kopra.cli.deploy.HostsFile;
 import io.kopra.server.config.NodeConfig;
 import io.kopra.server.config.NodeMembers;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,6 +38,11 @@ class SeveralMembersTest {
         processes.forEach(SeveralMembersTest::killNode);
     }
 
+    /** Like the proxy of a local cluster, it keeps other clusters out of the range. */
+    @AutoClose
+    @SuppressWarnings("UnusedVariable")
+    private ServerSocket rangeReservation;
+
     @Test
     void defaultCountFollowsTheMachineUnlessDataExists() throws IOException {
         NodeConfig config =
@@ -52,8 +60,10 @@ class SeveralMembersTest {
 
     @Test
     void nodeWithTwoMembersIsInitializedStoppedAndMovedAsOne() throws Exception {
-        int port = PortPlan.chooseFreePlan(Topology.createTopology(new ClusterOptions()))
+        int basePort = PortPlan.chooseFreePlan(Topology.createTopology(new ClusterOptions()))
                 .basePort();
+        rangeReservation = new ServerSocket(basePort, 1, InetAddress.getLoopbackAddress());
+        int port = basePort + 1;
         Deployment deployment = new Deployment(directory.resolve("deployment"));
         deployment.renderFiles(new HostsFile(
                 List.of(

@@ -65,6 +65,11 @@ public final class MeteredReader implements RowReader {
         }
     }
 
+    /** Starts the count again, for a call that is repeated and has released the rows of its earlier attempt. */
+    public void forgetReads() {
+        returnedBytes = 0;
+    }
+
     /** Returns the size that caused the {@link LargeJobException}. */
     public long getRefusedBytes() {
         return refusedBytes;

@@ -9,6 +9,7 @@ public final class CallControl {
     private final boolean isSuspected;
     private final Runnable snapshotReleaser;
     private final LongConsumer writeReserver;
+    private volatile Runnable readResetter = () -> {};
     private volatile boolean isCancelled;
     private volatile boolean isIsolated;
     private volatile @Nullable Runnable cancellationHandler;
@@ -74,5 +75,14 @@ public final class CallControl {
         if (handler != null) {
             handler.run();
         }
+    }
+
+    public void setReadResetter(Runnable readResetter) {
+        this.readResetter = readResetter;
+    }
+
+    /** Precedes each attempt in a child process, so that the limit on reads counts only that attempt. */
+    public void forgetReads() {
+        readResetter.run();
     }
 }

@@ -166,6 +166,7 @@ final class EvaluationJob {
     private Result attemptCall(Input input, EvaluationContext logEnd, boolean isSuspected) {
         MeteredReader meteredRows = new MeteredReader(rows, selectPermit(input));
         CallControl control = new CallControl(isSuspected, rows::close, meteredRows::reserveWriteBytes);
+        control.setReadResetter(meteredRows::forgetReads);
         runningCall = control;
         if (isAbandoned) {
             control.cancelCall();

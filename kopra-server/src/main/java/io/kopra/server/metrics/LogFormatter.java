@@ -24,10 +24,12 @@ public final class LogFormatter extends Formatter {
         this.nodeName = nodeName;
     }
 
-    /** Sends the process's logs to standard error in this format. */
+    /** Sends the process's logs to standard error in this format. Afterwards no log and no print of a procedure blocks. */
     public static void installHandler(String nodeName) {
         LogManager.getLogManager().reset();
-        Handler handler = new AsyncLogHandler(System.err, new LogFormatter(nodeName));
+        AsyncLogHandler handler = new AsyncLogHandler(System.err, new LogFormatter(nodeName));
+        System.setErr(handler.createStream());
+        System.setOut(new AsyncLogHandler(System.out, handler.getFormatter()).createStream());
         // gRPC logs a stack trace for each stream of a broken connection, on the I/O thread that serves the others.
         RateLimiter grpcRate = RateLimiter.create(MAX_GRPC_RECORDS_PER_SECOND);
         handler.setFilter(logRecord ->

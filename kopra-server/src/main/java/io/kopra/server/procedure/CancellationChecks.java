@@ -22,7 +22,7 @@ public final class CancellationChecks {
         }
     }
 
-    /** Starts each method that calls another, and so may be recursive. */
+    /** Starts each lambda, and each method that calls another or allocates. */
     public static void checkMethodEntry() {
         RunningCall call = RunningCall.findCurrentCall();
         if (call != null) {

@@ -38,6 +38,7 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.AccessFlag;
 import java.net.JarURLConnection;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -266,7 +267,13 @@ final class InstrumentingClassLoader extends URLClassLoader {
             builder.invokestatic(CHECKPOINTS, "startInitializer", MTD_void);
         }
         Label startLabel = builder.newBoundLabel();
-        if (insertsChecks && code.elementStream().anyMatch(InvokeInstruction.class::isInstance)) {
+        // A lambda's method is synthetic, and a loop in the JDK may call it.
+        if (insertsChecks
+                && (code.parent().orElseThrow().flags().has(AccessFlag.SYNTHETIC)
+                        || code.elementStream()
+                                .anyMatch(element -> element instanceof InvokeInstruction
+                                        || element instanceof NewPrimitiveArrayInstruction
+                                        || element instanceof NewReferenceArrayInstruction))) {
             builder.invokestatic(CHECKPOINTS, "checkMethodEntry", MTD_void);
         }
         Set<Label> earlierLabels = new HashSet<>();

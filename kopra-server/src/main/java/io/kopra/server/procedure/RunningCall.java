@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
     private static final ThreadLocal<@Nullable RunningCall> CURRENT_CALL = new ThreadLocal<>();
-    private static final StackWalker STACK_WALKER = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
     private static final long INTERRUPT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
     /** A call that outlasts this many interrupts is in code with no checkpoint, and may hold its thread for good. */
@@ -81,6 +80,7 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
     private long entryCount;
     private long nextCheckEntry;
     private long nextStackCheckBytes;
+    private long nextStackCheckEntry;
     private long initialAllocatedBytes;
     private long countedBytes;
 
@@ -88,6 +88,7 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
     private @Nullable RuntimeException restartCause;
 
     // Guarded by this.
+    private boolean isUnstoppable;
     private int runningReadCount;
     private boolean isFinished;
     private @Nullable SystemThreadClock threadClock;
@@ -133,6 +134,11 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
         }
     }
 
+    /** Returns whether {@code onUnstoppable} has run. That is final after {@link #finishCall}. */
+    synchronized boolean isUnstoppable() {
+        return isUnstoppable;
+    }
+
     /** Throws if the outcome of the procedure must be discarded. */
     void finishCall() {
         synchronized (this) {
@@ -170,6 +176,7 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
         if (control.isCancelled()) {
             throw new CallStoppedError();
         }
+        control.forgetReads();
         isRunningInChild = true;
     }
 
@@ -192,8 +199,8 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
     }
 
     /**
-     * Stops a recursion that goes on allocating beyond the memory limit. It stops no other method, and none for a timeout, because
-     * {@code finally} blocks must still run (journal/bugs/recursive_allocation_ends_node.md).
+     * Stops a recursion, or a callback of a loop in the JDK. After each stop it lets some methods start, so that {@code finally}
+     * blocks can run (journal/bugs/recursive_allocation_ends_node.md).
      */
     void countMethodEntry() {
         if (++entryCount < nextCheckEntry) {
@@ -203,23 +210,20 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
         nextCheckEntry = entryCount
                 + (entryCount < INITIAL_CHECKED_ITERATIONS ? 1 : ITERATIONS_PER_CHECK + Long.bitCount(entryCount));
         long allocatedBytes = countAllocations(0);
-        if (restartCause != null && allocatedBytes >= nextStackCheckBytes) {
-            boolean mustStop = isInRecursiveMethod() && !isInitializingClass(thread);
-            nextStackCheckBytes = classLoading.getOtherAllocatedBytes() + UNCOUNTED_BYTES;
-            if (mustStop) {
+        if (!isStopped()) {
+            postponeEntryStop(allocatedBytes);
+        } else if (allocatedBytes >= nextStackCheckBytes || entryCount >= nextStackCheckEntry) {
+            boolean isInitializingClass = isInitializingClass(thread);
+            postponeEntryStop(classLoading.getOtherAllocatedBytes());
+            if (!isInitializingClass) {
                 throw stopCall();
             }
         }
     }
 
-    /** Returns whether the method that has called {@link CancellationChecks} is on the stack twice. */
-    private static boolean isInRecursiveMethod() {
-        List<String> methods =
-                STACK_WALKER.walk(frames -> frames.dropWhile(frame -> frame.getDeclaringClass() == RunningCall.class
-                                || frame.getDeclaringClass() == CancellationChecks.class)
-                        .map(frame -> frame.getClassName() + "." + frame.getMethodName() + frame.getDescriptor())
-                        .toList());
-        return methods.lastIndexOf(methods.getFirst()) > 0;
+    private void postponeEntryStop(long allocatedBytes) {
+        nextStackCheckBytes = allocatedBytes + UNCOUNTED_BYTES;
+        nextStackCheckEntry = entryCount + ITERATIONS_PER_STACK_CHECK;
     }
 
     /** Sets {@link #restartCause} if the call exceeds the memory limit, and returns the thread's allocations so far. */
@@ -262,6 +266,7 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
     }
 
     private CallStoppedError stopCall() {
+        postponeEntryStop(classLoading.getOtherAllocatedBytes());
         discardInstances(isCancellationDue ? "A cancelled call was stopped" : "A call was stopped for its memory");
         return new CallStoppedError();
     }
@@ -304,6 +309,7 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
                     discardInstances("A cancelled call was interrupted");
                     thread.interrupt();
                     if (isCancellationDue && interruptCount++ == MAX_IGNORED_INTERRUPTS) {
+                        isUnstoppable = true;
                         onUnstoppable.run();
                     }
                 }

@@ -12,11 +12,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the calls of one procedure, each in the node's process or in a child process, and records their outcomes. */
 final class SupervisedProcedure implements ControlledProcedure, Closeable {
-    /** Keeps one procedure from occupying every worker. A call that ignores interrupts can hold its worker for good. */
+    /** Keeps one procedure from occupying every worker. */
     static final int MAX_CONCURRENT_CALLS = 128;
 
     /** Where a call that runs in the node gets its procedure. */
@@ -32,6 +33,10 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
     private final IsolatedRunner isolatedRunner;
     private final ProcedureMetrics metrics;
     private final Semaphore callPermits = new Semaphore(MAX_CONCURRENT_CALLS);
+
+    /** The calls that ignore interrupts, and may hold their workers for good. They hold no permit, and no call joins them in the node. */
+    private final AtomicInteger unstoppableCallCount = new AtomicInteger();
+
     private final ReadReservation readReservation = new ReadReservation(System::nanoTime);
 
     /** Null for the node's own procedures: they never exit, and the limits on arguments and reads bound their memory. */
@@ -62,7 +67,7 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
     }
 
     int countRunningCalls() {
-        return MAX_CONCURRENT_CALLS - callPermits.availablePermits();
+        return MAX_CONCURRENT_CALLS - callPermits.availablePermits() + unstoppableCallCount.get();
     }
 
     boolean isBuiltIn() {
@@ -116,10 +121,15 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
                 transaction,
                 control,
                 memoryLimits,
-                () -> recordFault("A cancelled call did not end"),
+                () -> {
+                    unstoppableCallCount.incrementAndGet();
+                    callPermits.release();
+                    recordFault("A cancelled call did not end");
+                },
                 () -> readReservation.increaseBytes(reservedBytes));
         try {
             boolean mustIsolate = (quarantine != null && (!quarantine.admitCall() || control.isSuspected()))
+                    || unstoppableCallCount.get() > 0
                     || argument.size() > memoryLimits.getMaxArgumentBytes();
             if (!mustIsolate && source instanceof BuiltIn(Procedure procedure)) {
                 call.startCall(null);
@@ -136,8 +146,19 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
             call.startCall(null);
             return isolatedRunner.runProcedure(name, call, argument, call, this::recordFault);
         } finally {
-            callPermits.release();
+            finishCall(call);
+        }
+    }
+
+    private void finishCall(RunningCall call) {
+        try {
             call.finishCall();
+        } finally {
+            if (call.isUnstoppable()) {
+                unstoppableCallCount.decrementAndGet();
+            } else {
+                callPermits.release();
+            }
         }
     }
 

@@ -14,6 +14,29 @@ import org.junit.jupiter.api.Test;
 
 class AsyncLogHandlerTest {
     @Test
+    void printReturnsWhileTheOutputIsBlocked() throws Exception {
+        CountDownLatch unblocked = new CountDownLatch(1);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        PrintStream output = new PrintStream(bytes, true, UTF_8) {
+            @Override
+            public void writeBytes(byte[] data) {
+                boolean _ = Uninterruptibles.awaitUninterruptibly(unblocked, Fixtures.TIMEOUT);
+                unblocked.countDown();
+                super.writeBytes(data);
+            }
+        };
+        PrintStream stream = new AsyncLogHandler(output, new LogFormatter("a1")).createStream();
+
+        stream.println("Größe");
+        stream.print("x".repeat(2 * AsyncLogHandler.MAX_QUEUED_CHARS));
+        assertThat(bytes.size()).isZero();
+        unblocked.countDown();
+
+        Fixtures.waitUntil("the drops are reported", () -> bytes.toString(UTF_8).contains("recordCount="));
+        assertThat(bytes.toString(UTF_8)).startsWith("Größe").hasSizeLessThan(2 * AsyncLogHandler.MAX_QUEUED_CHARS);
+    }
+
+    @Test
     void dropsAndCountsRecordsWhileTheOutputIsBlocked() throws Exception {
         CountDownLatch unblocked = new CountDownLatch(1);
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();

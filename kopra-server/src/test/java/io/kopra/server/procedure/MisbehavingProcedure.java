@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import java.util.stream.Stream;
 
 /** Increments a counter, does what its argument names, and returns the id of its process. It has no nested class. */
 public final class MisbehavingProcedure implements Procedure {
@@ -85,6 +86,9 @@ public final class MisbehavingProcedure implements Procedure {
             case "allocate-negative-rows" -> retained.add(new int[1 << 24][-1]);
             case "allocate-arrays-recursively" -> retained.add(createTree(10, true));
             case "allocate-objects-recursively" -> retained.add(createTree(21, false));
+            case "allocate-in-callback" ->
+                retained.add(Stream.generate(() -> new long[100]).limit(100_000).toList());
+            case "spin-in-callback" -> retained.add(Stream.generate(() -> "").anyMatch(text -> text == null));
             case "allocate-in-library" -> retained.add(ByteBuffer.allocate(1 << 30));
             case "allocate-repeatedly" -> {
                 while (true) {

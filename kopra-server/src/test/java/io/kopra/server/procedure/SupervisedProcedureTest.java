@@ -33,8 +33,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -59,7 +61,7 @@ class SupervisedProcedureTest {
     private final AtomicInteger readCount = new AtomicInteger();
 
     /** Starts with a count of 41. */
-    private final BufferedTransaction transaction = new BufferedTransaction("g", 1, new RowReader() {
+    private final RowReader rows = new RowReader() {
         @Override
         public ByteString getValue(ByteString key) {
             readCount.incrementAndGet();
@@ -73,7 +75,9 @@ class SupervisedProcedureTest {
                     .addRows(Mutations.createRow(ByteString.copyFromUtf8("a"), ByteString.EMPTY))
                     .build();
         }
-    });
+    };
+
+    private final BufferedTransaction transaction = new BufferedTransaction("g", 1, rows);
 
     @BeforeEach
     void loadProcedure() throws IOException {
@@ -159,6 +163,7 @@ class SupervisedProcedureTest {
                 "allocate-empty-rows",
                 "allocate-negative-rows",
                 "allocate-repeatedly",
+                "allocate-in-callback",
                 "allocate-garbage"
             })
     void stopsACallThatAllocatesTooMuchAndReturnsItsShare(String action) {
@@ -215,7 +220,7 @@ class SupervisedProcedureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"sleep", "spin", "read-repeatedly"})
+    @ValueSource(strings = {"sleep", "spin", "spin-in-callback", "read-repeatedly"})
     void endsACancelledCall(String action) throws InterruptedException {
         CallControl control = new CallControl(false);
         CompletableFuture<?> call = startCall(action, control);
@@ -273,17 +278,55 @@ class SupervisedProcedureTest {
     }
 
     @Test
+    void countsOnlyTheReadsOfTheLastAttemptInAChildProcess() {
+        CallControl control = new CallControl(true);
+        control.setReadResetter(() -> readCount.set(0));
+
+        assertThatThrownBy(() ->
+                        procedure.executeCall(transaction, ByteString.copyFromUtf8("halt-by-reflection"), control))
+                .hasMessageContaining("status=9");
+
+        assertThat(readCount).hasValue(1);
+    }
+
+    @Test
+    void runsCallsInAChildProcessWhileTheMostCallsNeverReturn() throws Exception {
+        List<CallControl> controls = Stream.generate(() -> new CallControl(false))
+                .limit(SupervisedProcedure.MAX_CONCURRENT_CALLS)
+                .toList();
+        synchronized (System.getProperties()) {
+            for (CallControl control : controls) {
+                BufferedTransaction ownTransaction = new BufferedTransaction("g", 1, rows);
+                Thread.ofPlatform()
+                        .daemon()
+                        .start(new FutureTask<>(() -> procedure.executeCall(
+                                ownTransaction, ByteString.copyFromUtf8("await-monitor"), control)));
+            }
+            waitUntil("the calls wait for the monitor", () -> countBlockedThreads() == controls.size());
+            controls.forEach(CallControl::cancelCall);
+
+            waitUntil("a call is admitted", () -> catchThrowable(() -> executeCall("", false)) == null);
+
+            assertThat(executeCall("", false)).isNotEqualTo(OWN_PID);
+            assertThat(countBlockedThreads()).isEqualTo(controls.size());
+        }
+    }
+
+    private static long countBlockedThreads() {
+        return Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false))
+                .filter(thread ->
+                        thread.getLockOwnerId() == Thread.currentThread().threadId())
+                .count();
+    }
+
+    @Test
     void releasesTheSnapshotOfACallThatNeverReturnsAndQuarantinesItsProcedure() throws Exception {
         AtomicBoolean isReleased = new AtomicBoolean();
         CallControl control = new CallControl(false, () -> isReleased.set(true));
         CompletableFuture<?> call;
         synchronized (System.getProperties()) {
             call = startCall("await-monitor", control);
-            waitUntil(
-                    "the call waits for the monitor",
-                    () -> Arrays.stream(ManagementFactory.getThreadMXBean().dumpAllThreads(false, false))
-                            .anyMatch(thread -> thread.getLockOwnerId()
-                                    == Thread.currentThread().threadId()));
+            waitUntil("the call waits for the monitor", () -> countBlockedThreads() > 0);
             control.cancelCall();
 
             waitUntil("the snapshot is released", isReleased::get);

@@ -81,7 +81,8 @@ class PositionScenarioTest {
                 sent -> sent.receiverSite() == C && sent.body().groupId().equals(GROUP_ID));
         commitPlacement("a", "b", "d");
         script.commitWrite(A);
-        commitPlacement("b", "a", "d");
+        // A new home would add a hidden entry, which the older rows do not count, so they would get a higher position.
+        commitPlacement("a", "d", "b");
         Response lost = readSnapshot(GROUP_ID, A);
         List.of(A, B, D)
                 .forEach(site -> script.getMachine(site).getData().wipeDisks().run());

@@ -236,7 +236,8 @@ public final class Evaluator {
                         || (commit.hasSetPlacement() && !response.hasError());
         boolean isUnwritten = changesGroup
                 ? Restores.undoesAllWrites(commit.getRestoreChunk())
-                : GroupExistence.isUnwritten(context.state());
+                // The state that a group's first entry starts from already has a placement.
+                : context.logPosition() == 0 || GroupExistence.isUnwritten(context.state());
         entry.getState().setIsUnwritten(isUnwritten && isVersionEnabled.test(ClusterVersions.RELEASE_0_7));
         if (!changesGroup && !needsPosition(call, response.getError(), context)) {
             response.setPosition(context.getClientPosition()).setHistoryId(context.getVisibleHistoryId());

@@ -10,12 +10,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.ProcedureRefusedException;
 import io.kopra.api.proto.BackupState;
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.GroupExistence;
 import io.kopra.core.proto.Call;
+import io.kopra.core.proto.Placement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +58,21 @@ class UnwrittenGroupTest {
         group.submitCall(createCall(createPut("key", "value")));
 
         assertThat(GroupExistence.isUnwritten(group.state)).isFalse();
+    }
+
+    @Test
+    void retryableRefusalAsTheFirstEntryLeavesTheGroupUnwritten() {
+        group.clusterVersion = ClusterVersions.RELEASE_0_7;
+        group.state = group.state.toBuilder()
+                .setPlacement(Placement.newBuilder().setFullSites(1).setReaderSites(1))
+                .build();
+        CommitRequest.Builder commit = createCommit();
+        commit.getProcedureCallBuilder().setName("not-installed");
+
+        assertThat(group.submitCall(createNamedCall("first", commit)).getPosition())
+                .isEqualTo(1);
+
+        assertThat(GroupExistence.isUnwritten(group.state)).isTrue();
     }
 
     @Test

@@ -66,6 +66,13 @@ class TableTest {
     }
 
     @Test
+    void indexWithTheKeysOfTheSchemasIsRefused() {
+        assertThatThrownBy(() -> Table.createBuilder("kopra", Order.getDefaultInstance())
+                        .addIndex(declareUnique("table", "number")))
+                .hasMessageContaining("schemas");
+    }
+
+    @Test
     void uniqueValueThatIsNotUnicodeIsRefused() {
         Table<Order> table = Table.createBuilder("order", Order.getDefaultInstance())
                 .setPrimaryKey("id")

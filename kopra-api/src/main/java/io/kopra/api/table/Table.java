@@ -320,6 +320,15 @@ public final class Table<R extends Message> {
                     "Table '%s' has two indexes named '%s'",
                     name,
                     definition.getName());
+            checkArgument(
+                    !GroupSchema.createSchemaKey(name)
+                            .bytes()
+                            .startsWith(IndexLayout.createLayout(name, definition)
+                                    .keyPrefix()
+                                    .bytes()),
+                    "Index '%s' of table '%s' would have the keys of the tables' schemas",
+                    definition.getName(),
+                    name);
             indexes.add(definition);
             return this;
         }

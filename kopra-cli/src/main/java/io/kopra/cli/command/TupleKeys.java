@@ -1,10 +1,12 @@
 package io.kopra.cli.command;
 
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
 import com.google.gson.JsonArray;
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
-import com.google.gson.JsonParser;
+import com.google.gson.Strictness;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import java.util.Optional;
@@ -12,6 +14,10 @@ import java.util.Set;
 
 /** Converts tuple keys to and from JSON arrays, such as {@code ["order",17,{"hex":"0a1b"}]}. */
 final class TupleKeys {
+    /** A lenient parser would take {@code 007} for a string. */
+    private static final Gson STRICT_GSON =
+            new GsonBuilder().setStrictness(Strictness.STRICT).create();
+
     private TupleKeys() {}
 
     /** Returns nothing if {@code key} is empty or no tuple. A tuple starts with a control character, so text is none. */
@@ -38,9 +44,12 @@ final class TupleKeys {
 
     static ByteString parseKey(String text) {
         try {
-            return Key.fromElements(JsonParser.parseString(text).getAsJsonArray().asList().stream()
-                            .map(TupleKeys::parseElement)
-                            .toArray())
+            JsonArray array = STRICT_GSON.fromJson(text, JsonArray.class);
+            if (array == null) {
+                throw new JsonParseException("The text is empty");
+            }
+            return Key.fromElements(
+                            array.asList().stream().map(TupleKeys::parseElement).toArray())
                     .bytes();
         } catch (JsonParseException | IllegalStateException | UnsupportedOperationException | NumberFormatException e) {
             throw new IllegalArgumentException(

@@ -230,6 +230,11 @@ final class ChildProcess {
         return process.exitValue() == OUT_OF_MEMORY_STATUS;
     }
 
+    /** Returns whether the exit status is that of SIGHUP, SIGINT or SIGTERM. */
+    boolean hasTerminationStatus() {
+        return Set.of(129, 130, 143).contains(process.exitValue());
+    }
+
     int getExitStatus() {
         return process.exitValue();
     }

@@ -62,6 +62,9 @@ final class IsolatedRunner {
         /** Precedes the sending of the call to a process, and may throw to end the call. */
         default void startAttempt() {}
 
+        /** Precedes the copying of the result's writes, which reads each cancelled timer again. */
+        default void forgetReads() {}
+
         default void finishAttempt() {}
 
         /** Says that the process exits because a read was refused for memory in a critical section. */
@@ -221,6 +224,7 @@ final class IsolatedRunner {
         try {
             ChildProcess process;
             boolean isFirstCall;
+            int signalCount = 0;
             do {
                 // A process outlives the cancelled call that started it, so a slow start is not repeated.
                 process = getExclusiveProcess();
@@ -230,7 +234,8 @@ final class IsolatedRunner {
                 if (result != null) {
                     return result;
                 }
-            } while (!isFirstCall);
+                // A service manager signals all of a node's processes, which is no fault of the call.
+            } while (!isFirstCall || (process.hasTerminationStatus() && ++signalCount == 1));
             onFatalCall.accept("A call ended its child process with status " + process.getExitStatus());
             throw process.hasExhaustedHeap()
                     ? new KopraException(
@@ -265,6 +270,7 @@ final class IsolatedRunner {
                     case RESULT_BYTES -> listener.reserveWriteBytes(event.getResultBytes());
                     case RESULT -> {
                         hasResult = true;
+                        listener.forgetReads();
                         applyWrites(event.getResult().getWrites(), transaction);
                         return event.getResult().getValue();
                     }

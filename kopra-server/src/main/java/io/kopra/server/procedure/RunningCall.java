@@ -176,8 +176,13 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
         if (control.isCancelled()) {
             throw new CallStoppedError();
         }
-        control.forgetReads();
+        forgetReads();
         isRunningInChild = true;
+    }
+
+    @Override
+    public void forgetReads() {
+        control.forgetReads();
     }
 
     @Override

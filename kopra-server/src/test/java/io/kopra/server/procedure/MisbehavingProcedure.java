@@ -80,6 +80,9 @@ public final class MisbehavingProcedure implements Procedure {
                 System.class.getMethod("exit", int.class).invoke(null, 9);
             case "halt-by-reflection" ->
                 Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 9);
+            case "halt-as-terminated" ->
+                Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 143);
+            case "cancel-timer" -> transaction.cancelCall(Key.fromText("timer"));
             case "allocate-array" -> retained.add(new long[1 << 30]);
             case "allocate-matrix" -> retained.add(new int[4096][4096]);
             case "allocate-empty-rows" -> retained.add(new long[2048][2048][0][]);

@@ -14,9 +14,11 @@ import io.kopra.api.Key;
 import io.kopra.api.KopraException;
 import io.kopra.api.Mutations;
 import io.kopra.api.ProcedureRefusedException;
+import io.kopra.api.ReadVersion;
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Scan;
+import io.kopra.api.proto.Timer;
 import io.kopra.core.execution.LargeJobException;
 import io.kopra.core.transaction.CallControl;
 import io.kopra.core.transaction.ControlledProcedure;
@@ -287,6 +289,30 @@ class SupervisedProcedureTest {
                 .hasMessageContaining("status=9");
 
         assertThat(readCount).hasValue(1);
+    }
+
+    @Test
+    void countsACancelledTimerOnceInAChildProcess() {
+        AtomicInteger timerReadCount = new AtomicInteger();
+        CallControl control = new CallControl(true);
+        control.setReadResetter(() -> timerReadCount.set(0));
+        BufferedTransaction timerTransaction =
+                new BufferedTransaction("g", () -> new ReadVersion(1, 1, 0), rows, key -> {
+                    timerReadCount.incrementAndGet();
+                    return Timer.newBuilder().setKey(key).setDueMillis(1).build();
+                });
+
+        procedure.executeCall(timerTransaction, ByteString.copyFromUtf8("cancel-timer"), control);
+
+        assertThat(timerReadCount).hasValue(1);
+    }
+
+    @Test
+    void repeatsACallOnceWhoseOwnProcessASignalHasEnded() {
+        assertThatThrownBy(() -> executeCall("halt-as-terminated", true)).hasMessageContaining("status=143");
+
+        // One attempt in the shared process, and two alone. Each has read the count.
+        assertThat(readCount).hasValue(3);
     }
 
     @Test

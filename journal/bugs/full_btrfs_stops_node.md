@@ -13,7 +13,7 @@ The ballast file now has random bytes, since zeros reserve nothing on a compress
 - Writing the frame again without the empty one. The repeated frame can be larger, or find its segment expired, and go to another segment. If the failed one was complete after all, two frames would have one number, and recovery would report damage.
 - `FS_NOCOW_FL`. It does not help after a snapshot, or on ZFS.
 
-**Not covered.** `ENOSPC` from `fsync`, as on NFS and thin volumes, still stops the node: the kernel may have dropped the pages.
+**Not covered** at the time: [`ENOSPC` from `fsync`](fsync_without_space_stops_node.md).
 
 **Cost.** One more sync after each episode. On such a file system, deletes wait too while no space at all is free.
 

@@ -19,7 +19,7 @@ what the estimate omits: older deltas, and the inner pages of long keys.
 
 **Cost.** With little space, a memtable takes one checkpoint for about 1,000 row writes. After a crash the slices start again at the first key. The format is unchanged.
 
-**Remaining limit**, by reasoning. Cleaning skips a file with under 1% garbage, because moving its leaves can rewrite as many bytes of inner pages. Deletes that leave less than that in every file of
+**The limit that remained**, [since removed](erasure_fills_disk.md). Cleaning skips a file with under 1% garbage, because moving its leaves can rewrite as many bytes of inner pages. Deletes that leave less than that in every file of
 a store of over a hundred times the reserve therefore use up the reserve.
 
 **Tests.** `FullDiskTest`: one write of point deletes, one of range deletes, and a crash between slices. `GroupStoreCrashTest` replays after such a crash, and asserts that it had some.

@@ -1,11 +1,17 @@
 package io.kopra.storage;
 
+import io.kopra.storage.groupstore.DiskReserve;
 import java.io.IOException;
 
 /** Caches whether the disk is full. One thread refreshes it, and any thread reads it. */
 final class DiskSpaceMonitor {
     interface FreeSpaceSource {
         long measureFreeBytes() throws IOException;
+
+        /** Returns what the last measurement has deducted for the index's compaction. */
+        default long getCompactionBytes() {
+            return 0;
+        }
     }
 
     private static final long MAX_DELETE_MARGIN_BYTES = 128 << 20;
@@ -23,7 +29,17 @@ final class DiskSpaceMonitor {
     /** A full disk stays full until a quarter more than the reserve is free, so that the state does not oscillate. */
     void refreshState() throws IOException {
         freeBytes = source.measureFreeBytes();
-        isDiskFull = freeBytes < (isDiskFull ? reserveBytes + reserveBytes / 4 : reserveBytes);
+        isDiskFull = freeBytes < getThresholdBytes();
+    }
+
+    private long getThresholdBytes() {
+        return isDiskFull ? reserveBytes + reserveBytes / 4 : reserveBytes;
+    }
+
+    /** Checkpoints leave half of the reserve to the WAL, the index's flushes, and the errors of their own estimates. */
+    DiskReserve getDiskReserve() {
+        long compactionBytes = source.getCompactionBytes();
+        return new DiskReserve(compactionBytes + reserveBytes / 2, compactionBytes + getThresholdBytes());
     }
 
     boolean isDiskFull() {

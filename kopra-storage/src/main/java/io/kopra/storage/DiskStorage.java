@@ -153,6 +153,7 @@ public final class DiskStorage implements Storage, Closeable {
             long lastSequence = engine.replayWal(replayer, executor);
             pipeline.setMaintenanceAction(() -> {
                 pageCapacityBytes = diskSpace.getFreeBytes() + store.groups().getFileBytes();
+                store.groups().setDiskReserve(diskSpace.getDiskReserve());
                 if (stallDetector.isInLongStep()) {
                     indexWrites.measureTables();
                 }

@@ -12,6 +12,7 @@ final class FreeSpaceEstimator implements DiskSpaceMonitor.FreeSpaceSource {
     private final Path storeDirectory;
     private final long reserveBytes;
     private final int sharingMemberCount;
+    private volatile long compactionBytes;
 
     FreeSpaceEstimator(RocksIndex index, Path storeDirectory, long reserveBytes, int sharingMemberCount) {
         this.index = index;
@@ -23,12 +24,19 @@ final class FreeSpaceEstimator implements DiskSpaceMonitor.FreeSpaceSource {
     @Override
     public long measureFreeBytes() throws IOException {
         long liveBytes = index.measureLiveBytes();
-        long freeBytes = storeDirectory.toFile().getUsableSpace() / sharingMemberCount - liveBytes;
+        long usableBytes = storeDirectory.toFile().getUsableSpace() / sharingMemberCount;
+        long freeBytes = usableBytes - liveBytes;
         // A running compaction has taken part of its space already. Listing the files matters only near the limit.
         if (freeBytes / 2 < reserveBytes) {
             freeBytes += Math.clamp(measureDirectoryBytes(storeDirectory) - liveBytes, 0, liveBytes);
         }
+        compactionBytes = usableBytes - freeBytes;
         return Math.max(0, freeBytes);
+    }
+
+    @Override
+    public long getCompactionBytes() {
+        return compactionBytes;
     }
 
     /** A file that is deleted after the listing has length 0. So has the directory while no file descriptor is free. */

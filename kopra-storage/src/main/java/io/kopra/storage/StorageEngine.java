@@ -79,10 +79,10 @@ public final class StorageEngine implements Closeable {
     /** Writes the next batches to the WAL. {@link #syncWal} must follow before the next call. */
     public void appendBatches(List<StorageBatch> batches) throws IOException {
         wal.appendBatches(batches);
-        appendedSequence += batches.size();
+        appendedSequence = syncedSequence + batches.size();
     }
 
-    /** Makes the appended batches durable. */
+    /** Makes the appended batches durable. After a {@link DiskFullException}, repeat {@link #appendBatches} first. */
     public void syncWal() throws IOException {
         wal.syncBatches();
         syncedSequence = appendedSequence;

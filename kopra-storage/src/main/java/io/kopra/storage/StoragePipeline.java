@@ -146,10 +146,12 @@ final class StoragePipeline {
             }
             long startNanos = System.nanoTime();
             List<StorageBatch> batches = extractBatches(run);
-            if (!retryWhileDiskFull(() -> engine.appendBatches(batches))) {
+            if (!retryWhileDiskFull(() -> {
+                engine.appendBatches(batches);
+                engine.syncWal();
+            })) {
                 return;
             }
-            engine.syncWal();
             long syncNanos = System.nanoTime() - startNanos;
             countSync(run.size(), syncNanos);
             scheduleCallbacks(run, Submission::onSynced);

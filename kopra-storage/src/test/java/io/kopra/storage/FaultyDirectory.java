@@ -28,6 +28,8 @@ public final class FaultyDirectory implements WalDirectory {
     private final AtomicLong readCount = new AtomicLong();
     private final AtomicLong batchCount = new AtomicLong();
     private long capacityBytes = Long.MAX_VALUE;
+    private long minFreeBytes = Long.MAX_VALUE;
+    private boolean lacksSpaceForSyncs;
 
     /** Lets {@code operationCount} modifying operations succeed, and fails the next one. */
     public synchronized void scheduleFailure(long operationCount) {
@@ -67,6 +69,16 @@ public final class FaultyDirectory implements WalDirectory {
 
     public synchronized void setCapacityBytes(long capacityBytes) {
         this.capacityBytes = capacityBytes;
+    }
+
+    /** Makes each sync drop the unsynced writes and report a full disk, as NFS may. */
+    public synchronized void setLacksSpaceForSyncs(boolean lacksSpaceForSyncs) {
+        this.lacksSpaceForSyncs = lacksSpaceForSyncs;
+    }
+
+    /** Returns the least free space after any write. */
+    public synchronized long getMinFreeBytes() {
+        return minFreeBytes;
     }
 
     public synchronized long measureFreeBytes() {
@@ -160,6 +172,7 @@ public final class FaultyDirectory implements WalDirectory {
                         throw new DiskFullException("Injected full disk");
                     }
                     content = Arrays.copyOf(content, endOffset);
+                    minFreeBytes = Math.min(minFreeBytes, measureFreeBytes());
                 }
                 source.get(content, (int) offset, source.remaining());
                 unsyncedBlocks.set((int) offset / BLOCK_BYTES, endOffset / BLOCK_BYTES);
@@ -176,6 +189,11 @@ public final class FaultyDirectory implements WalDirectory {
                 if (failsNextSync) {
                     failsNextSync = false;
                     throw new IOException("Injected sync failure");
+                }
+                if (lacksSpaceForSyncs) {
+                    content = syncedContent.clone();
+                    unsyncedBlocks.clear();
+                    throw new DiskFullException("Injected full disk");
                 }
                 if (!ignoresSyncs) {
                     markSynced();

@@ -206,7 +206,7 @@ final class Checkpointer {
             // The next call flushes again.
         }
         segments.countStep();
-        generations.reclaimMemory();
+        generations.reclaimMemory(spaceBudget::computeSpareBytes);
         segments.deleteDeadSegments(
                 segment -> segment.endCheckpoint > durableNumber || generations.isReadable(segment));
     }

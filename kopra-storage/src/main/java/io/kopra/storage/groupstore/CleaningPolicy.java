@@ -54,22 +54,29 @@ final class CleaningPolicy {
      *
      * @param segments oldest first
      * @param writtenBytes what the previous checkpoint wrote apart from cleaning, which must keep up with that
-     * @param spareBytes the disk space for the live pages of the victims; the first victim may exceed it
+     * @param isSweepUrgent whether the sweep is not paced, and so can replace much of the store within {@link #MIN_AGE}
      */
-    Plan planCleaning(List<Segment> segments, long nowMillis, boolean isDiskFull, long writtenBytes, long spareBytes)
+    Plan planCleaning(
+            List<Segment> segments, long nowMillis, long writtenBytes, SpaceBudget.Limits limits, boolean isSweepUrgent)
             throws IOException {
         Set<Segment> victims = new LinkedHashSet<>();
-        boolean isDue = addGarbageVictims(segments, nowMillis, isDiskFull, victims);
+        boolean isDue =
+                addGarbageVictims(segments, nowMillis, limits, isSweepUrgent || limits.isShortOfSpace(), victims);
 
         List<Segment> small = listSmallSegments(segments);
         if (small.size() > MAX_SMALL_SEGMENT_COUNT) {
             victims.addAll(small);
         }
         // The moved pages take space before the victims free any.
-        long budgetBytes = isDiskFull
-                ? settings.segmentBytes() / 4
-                : Math.max(settings.segmentBytes(), 2 * Math.max(settings.memtableBytes(), writtenBytes));
-        return new Plan(limitVictims(victims, Math.min(budgetBytes, spareBytes), spareBytes), isDue, isDiskFull);
+        long budgetBytes = limits.isDiskFull()
+                ? Math.max(settings.segmentBytes() / 4, 2 * writtenBytes)
+                : Math.min(
+                        limits.unreservedStepBytes(),
+                        Math.max(settings.segmentBytes(), 2 * Math.max(settings.memtableBytes(), writtenBytes)));
+        return new Plan(
+                limitVictims(victims, Math.min(budgetBytes, limits.stepBytes()), limits.stepBytes()),
+                isDue,
+                limits.isDiskFull());
     }
 
     /** Returns the segments that merging would make fewer, which excludes those with a large summary. */
@@ -85,11 +92,19 @@ final class CleaningPolicy {
         return small;
     }
 
-    /** Adds the cheapest segments until the rest meet the target, and returns whether the trigger is exceeded. */
+    /**
+     * Adds the cheapest segments until the rest meet the target and the shortfall is covered. Returns whether there is a shortfall,
+     * or the trigger is exceeded.
+     */
     private boolean addGarbageVictims(
-            List<Segment> segments, long nowMillis, boolean isDiskFull, Set<Segment> victims) {
+            List<Segment> segments,
+            long nowMillis,
+            SpaceBudget.Limits limits,
+            boolean ignoresAge,
+            Set<Segment> victims) {
         List<Segment> candidates = segments.stream()
-                .filter(segment -> isDiskFull || getAgeMillis(segment, nowMillis) >= MIN_AGE.toMillis())
+                .filter(segment -> segment.firstCheckpoint > limits.pinnedCheckpointNumber())
+                .filter(segment -> ignoresAge || getAgeMillis(segment, nowMillis) >= MIN_AGE.toMillis())
                 .collect(Collectors.toCollection(ArrayList::new));
         long liveBytes = segments.stream()
                 .mapToLong(segment -> segment.usage.liveBytes())
@@ -97,13 +112,17 @@ final class CleaningPolicy {
         long garbageBytes = candidates.stream()
                 .mapToLong(segment -> segment.usage.getGarbageBytes())
                 .sum();
-        double fraction = isDiskFull ? TARGET_GARBAGE_FRACTION_ON_FULL_DISK : TARGET_GARBAGE_FRACTION;
+        double fraction = limits.isDiskFull() ? TARGET_GARBAGE_FRACTION_ON_FULL_DISK : TARGET_GARBAGE_FRACTION;
         double targetBytes = Math.max(settings.segmentBytes() / 64.0, liveBytes * fraction / (1 - fraction));
         boolean isDue = garbageBytes > TRIGGER_FACTOR * targetBytes;
+        if (limits.shortfallBytes() > 0 && garbageBytes > settings.segmentBytes() / 64) {
+            isDue = true;
+            targetBytes = Math.clamp((double) (garbageBytes - limits.shortfallBytes()), 0, targetBytes);
+        }
         if (garbageBytes > targetBytes) {
             // A young segment soon gets emptier by itself.
             candidates.sort(Comparator.comparingDouble(segment -> segment.usage.computeCostPerFreedByte()
-                    / (isDiskFull ? 1 : Math.sqrt((double) getAgeMillis(segment, nowMillis)))));
+                    / (ignoresAge ? 1 : Math.sqrt((double) getAgeMillis(segment, nowMillis)))));
         }
         for (int index = 0; garbageBytes > targetBytes; index++) {
             victims.add(candidates.get(index));
@@ -112,6 +131,7 @@ final class CleaningPolicy {
         return isDue;
     }
 
+    /** The last victim may exceed {@code budgetBytes}. Otherwise a steady supply of cheap, small segments would exclude all large ones. */
     private static List<Segment> limitVictims(Set<Segment> victims, long budgetBytes, long spareBytes) {
         List<Segment> selected = new ArrayList<>();
         long movedBytes = 0;
@@ -120,11 +140,11 @@ final class CleaningPolicy {
             if (Math.min(liveBytes, victim.usage.estimateMovedBytes() - liveBytes) > spareBytes) {
                 continue; // It would take several checkpoints, and the space of its values until the last.
             }
+            selected.add(victim);
             movedBytes += victim.usage.estimateMovedBytes();
-            if (movedBytes > budgetBytes && !selected.isEmpty()) {
+            if (movedBytes >= budgetBytes) {
                 break;
             }
-            selected.add(victim);
         }
         return selected;
     }

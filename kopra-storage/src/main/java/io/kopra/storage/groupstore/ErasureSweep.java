@@ -22,6 +22,12 @@ final class ErasureSweep {
     private static final int MIN_STEPS_PER_PASS = 16;
     private static final int MAX_STEP_MEMTABLES = 4;
 
+    /** An unpaced step is smaller by this factor while cleaning is behind, since all that it rewrites becomes garbage. */
+    private static final int CLEANING_SLOWDOWN_FACTOR = 16;
+
+    /** On a disk that is short of space, cleaning precedes the sweep, but for at most this many consecutive plans. */
+    private static final int MAX_DEFERRAL_COUNT = 64;
+
     /** What one checkpoint sweeps. Its writer advances the fields. */
     static final class Step {
         /** A group key and a row key, or empty at the start and the end of a pass. */
@@ -58,6 +64,8 @@ final class ErasureSweep {
 
     private long lastPlanMillis;
     private boolean isLate;
+    private boolean isUrgent;
+    private int deferralCount;
 
     ErasureSweep(GroupStoreSettings settings, SegmentSet segments, IndexStore.View view, long nowMillis) {
         this.settings = settings;
@@ -66,12 +74,18 @@ final class ErasureSweep {
         this.lastPlanMillis = nowMillis;
     }
 
+    /** Returns whether the last plan was of a requested or overdue pass. */
+    boolean isUrgent() {
+        return isUrgent;
+    }
+
     void restartPass() {
         position = ByteString.EMPTY;
     }
 
-    /** Returns {@code plan} with the step that is due, which takes at most {@code spareBytes} of disk space. */
-    CleaningPolicy.Plan addStep(CleaningPolicy.Plan plan, long nowMillis, boolean isRequested, long spareBytes) {
+    /** Returns {@code plan} with the step that is due, as far as {@code limits} allow one. */
+    CleaningPolicy.Plan addStep(
+            CleaningPolicy.Plan plan, long nowMillis, boolean isRequested, SpaceBudget.Limits limits) {
         long liveBytes = 0;
         long maxAgeMillis = 0;
         for (Segment segment : segments.getLiveSegments()) {
@@ -87,16 +101,27 @@ final class ErasureSweep {
 
         long maxStepBytes = (long) MAX_STEP_MEMTABLES * settings.memtableBytes();
         long largeStepBytes = Math.min(maxStepBytes / 2, liveBytes / MIN_STEPS_PER_PASS + 1);
-        boolean isUrgent = isRequested || maxAgeMillis > OVERDUE_AGE * periodMillis;
-        long stepBytes = Math.clamp((long) dueBytes, isUrgent ? maxStepBytes / 2 : 0, maxStepBytes);
+        isUrgent = isRequested || maxAgeMillis > OVERDUE_AGE * periodMillis;
+        long urgentStepBytes = maxStepBytes / 2 / (plan.isDue() ? CLEANING_SLOWDOWN_FACTOR : 1);
+        long stepBytes = Math.clamp((long) dueBytes, isUrgent ? urgentStepBytes : 0, maxStepBytes);
         // A smaller step would end with small segments.
-        return stepBytes < Math.min(settings.segmentBytes(), largeStepBytes)
-                ? plan
-                : new CleaningPolicy.Plan(
-                        plan.victims(),
-                        plan.isDue() || stepBytes >= largeStepBytes,
-                        plan.foldsEagerly() || isRequested,
-                        Math.min(stepBytes, spareBytes));
+        if ((!isUrgent && stepBytes < Math.min(settings.segmentBytes(), largeStepBytes)) || deferStep(limits)) {
+            return plan;
+        }
+        return new CleaningPolicy.Plan(
+                plan.victims(),
+                plan.isDue() || isUrgent || stepBytes >= largeStepBytes,
+                plan.foldsEagerly() || isRequested,
+                Math.min(stepBytes, Math.min(limits.stepBytes(), limits.unreservedStepBytes())));
+    }
+
+    /** Returns whether the step waits for cleaning, or for the end of a snapshot that prevents cleaning. */
+    private boolean deferStep(SpaceBudget.Limits limits) {
+        if (limits.pinnedCheckpointNumber() >= 0) {
+            return true;
+        }
+        deferralCount = limits.shortfallBytes() > 0 && deferralCount < MAX_DEFERRAL_COUNT ? deferralCount + 1 : 0;
+        return deferralCount > 0;
     }
 
     Step startStep(long maxBytes) {

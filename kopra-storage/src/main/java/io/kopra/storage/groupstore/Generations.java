@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps each memtable, index view and segment for as long as a snapshot may read it. Readers only count references; all
@@ -70,13 +71,20 @@ final class Generations {
 
     /** Returns whether a snapshot may read {@code segment}. */
     boolean isReadable(Segment segment) {
-        return checkpoints.stream()
-                .anyMatch(checkpoint ->
-                        segment.firstCheckpoint <= checkpoint.number() && checkpoint.number() < segment.endCheckpoint);
+        return checkpoints.stream().anyMatch(checkpoint -> segment.isInCheckpoint(checkpoint.number()));
     }
 
-    /** Frees what no snapshot can read, and spills all but one of the memtables that only old snapshots can. */
-    void reclaimMemory() {
+    /** Returns the checkpoints that a snapshot may read, oldest first. */
+    List<Integer> listCheckpointNumbers() {
+        return checkpoints.stream().map(Checkpoint::number).toList();
+    }
+
+    /**
+     * Frees what no snapshot can read, and spills all but one of the memtables that only old snapshots can.
+     *
+     * @param spareBytes measures the disk space that a spilled memtable may take
+     */
+    void reclaimMemory(LongSupplier spareBytes) {
         if (generations.removeIf(generation -> generation.referenceCount().get() == 0)) {
             awaitRunningReads();
         }
@@ -92,7 +100,10 @@ final class Generations {
             if (generations.stream().noneMatch(generation -> generation.hasMemtable(memtable))) {
                 memtables.remove(memtable);
                 memory.retireBlock(memtable.getBlock());
-            } else if (!current.hasMemtable(memtable) && isResident(memtable) && ++oldMemtableCount > 1) {
+            } else if (!current.hasMemtable(memtable)
+                    && isResident(memtable)
+                    && ++oldMemtableCount > 1
+                    && memtable.getPublishedBytes() <= spareBytes.getAsLong()) {
                 spillMemtable(memtable);
             }
         }

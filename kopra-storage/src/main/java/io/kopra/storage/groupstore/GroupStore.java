@@ -33,6 +33,10 @@ public final class GroupStore implements OrderedStore, Closeable {
 
     private static final int MEMTABLE_BYTES_PER_SKIP = 32;
     private static final int MEMTABLE_BYTES_PER_ROOT_STRIPE = 128;
+
+    /** A node counts as idle if a checkpoint has at most this many row writes. */
+    private static final int MAX_IDLE_WRITE_COUNT = 1_000;
+
     private static final int SLICES_PER_SEGMENT = 4;
     private static final int MAX_ERASURE_FAILURE_COUNT = 20;
     private static final Runnable NO_PAUSE = Runnables.doNothing();
@@ -63,6 +67,9 @@ public final class GroupStore implements OrderedStore, Closeable {
     private long lastPlanMillis;
     private boolean wasOutOfSpace;
     private boolean hasRunMaintenance;
+
+    /** Whether the last maintenance has freed space by cleaning, so that the next one plans without a pause. */
+    private boolean continuesCleaning;
 
     /** No WAL has the rows of {@link #appendRows}, so their memtable is never sliced. */
     private boolean hasAppendedRows;
@@ -110,7 +117,7 @@ public final class GroupStore implements OrderedStore, Closeable {
                         null,
                         new Checkpoint(0, resources.index().openView())));
         this.cleaningPolicy = new CleaningPolicy(settings);
-        this.spaceBudget = new SpaceBudget(settings, segments, resources.freeBytes());
+        this.spaceBudget = new SpaceBudget(settings, segments, generations, resources.freeBytes());
         this.sweep = new ErasureSweep(
                 settings,
                 segments,
@@ -190,6 +197,11 @@ public final class GroupStore implements OrderedStore, Closeable {
     @Override
     public StoreSnapshot acquireSnapshot() {
         return new GroupSnapshot(generations, roots, reader);
+    }
+
+    /** Any thread may call this. Before the first call, as in a replay, the store may use all free space. */
+    public void setDiskReserve(DiskReserve reserve) {
+        spaceBudget.setReserve(reserve);
     }
 
     /** Blocks until {@link #runMaintenance} has urgent work, or for {@code timeout}. */
@@ -370,7 +382,7 @@ public final class GroupStore implements OrderedStore, Closeable {
                 // Tombstones that collect in deltas would be folded all at once, beyond any budget.
                 writeFrozenMemtable(
                         isMemtableFull()
-                                ? planCleaning(false)
+                                ? planCleaning(spaceBudget.computeLimits(false))
                                 : new CleaningPolicy.Plan(List.of(), false, !wasOutOfSpace),
                         NO_PAUSE);
             } catch (DiskFullException e) {
@@ -402,14 +414,28 @@ public final class GroupStore implements OrderedStore, Closeable {
             return;
         }
         boolean isErasing = isErasing();
-        boolean isDue = isErasing || isMemtableDue(isDiskFull);
-        if (isDue || hasElapsed(lastPlanMillis, isDiskFull ? FULL_DISK_INTERVAL : CLEANING_INTERVAL)) {
-            CleaningPolicy.Plan plan = planCleaning(isDiskFull);
+        boolean isDue = isMemtableDue(isDiskFull);
+        SpaceBudget.Limits limits = spaceBudget.computeLimits(isDiskFull);
+        boolean isShortOfSpace = limits.isShortOfSpace();
+        boolean plansNow = isDue || isErasing || continuesCleaning;
+        continuesCleaning = false;
+        if (plansNow || hasElapsed(lastPlanMillis, isShortOfSpace ? FULL_DISK_INTERVAL : CLEANING_INTERVAL)) {
+            CleaningPolicy.Plan plan = planCleaning(limits);
             if (isDue || plan.isDue()) {
                 if (generations.getCurrent().frozen() == null) {
                     freezeMemtable();
                 }
-                writeFrozenMemtable(plan, isDiskFull || isErasing ? NO_PAUSE : pauseAction);
+                long previousGarbageBytes = segments.getGarbageBytes();
+                boolean isIdle = Objects.requireNonNull(generations.getCurrent().frozen())
+                                .getRowWriteCount()
+                        <= MAX_IDLE_WRITE_COUNT;
+                writeFrozenMemtable(plan, isShortOfSpace || isErasing ? NO_PAUSE : pauseAction);
+                // Under load, the checkpoints of the memtables clean, and more of them would only be smaller.
+                continuesCleaning =
+                        plan.isDue() && (isShortOfSpace || isIdle) && segments.getGarbageBytes() < previousGarbageBytes;
+                if (continuesCleaning && isShortOfSpace) {
+                    maintenanceSignal.release();
+                }
             }
         }
     }
@@ -430,19 +456,22 @@ public final class GroupStore implements OrderedStore, Closeable {
     }
 
     /** Cleaning needs space, so a checkpoint that found none is repeated without it. */
-    private CleaningPolicy.Plan planCleaning(boolean isDiskFull) throws IOException {
+    private CleaningPolicy.Plan planCleaning(SpaceBudget.Limits limits) throws IOException {
         lastPlanMillis = resources.clock().millis();
         if (wasOutOfSpace) {
             return CleaningPolicy.Plan.NONE;
         }
-        long spareBytes = spaceBudget.computeStepBytes();
         CleaningPolicy.Plan plan = cleaningPolicy.planCleaning(
-                segments.getLiveSegments(), lastPlanMillis, isDiskFull, checkpointer.getLastWrittenBytes(), spareBytes);
-        return sweep.addStep(plan, lastPlanMillis, isErasing(), spareBytes);
+                segments.getLiveSegments(),
+                lastPlanMillis,
+                checkpointer.getLastWrittenBytes(),
+                limits,
+                sweep.isUrgent());
+        return sweep.addStep(plan, lastPlanMillis, isErasing(), limits);
     }
 
     private void freezeMemtable() {
-        generations.reclaimMemory();
+        generations.reclaimMemory(spaceBudget::computeSpareBytes);
         Memtable next = createMemtable();
         synchronized (writeLock) {
             Generation generation = generations.getCurrent();

@@ -28,11 +28,12 @@ final class GroupWriter {
     /** One leaf gets at most this fraction of the remaining room, so that the leaves with the fewest changes get most of it. */
     private static final double MAX_LEAF_SHARE = 1.0 / 6;
 
-    private record DeltaSize(long sizeBytes, long tombstoneCount) {
+    private record DeltaSize(long sizeBytes, long tombstoneCount, long rowCount) {
+        /** Leaves {@code rowCount} unchanged, because a reference does not have it. */
         DeltaSize addDeltas(List<PageRef> deltas) {
             DeltaSize sum = this;
             for (PageRef delta : deltas) {
-                sum = new DeltaSize(sum.sizeBytes + delta.pageBytes(), sum.tombstoneCount + delta.count());
+                sum = new DeltaSize(sum.sizeBytes + delta.pageBytes(), sum.tombstoneCount + delta.count(), rowCount);
             }
             return sum;
         }
@@ -73,7 +74,7 @@ final class GroupWriter {
     }
 
     /**
-     * Plans an update without reading a page.
+     * Plans an update without reading a page, except a delta with very many rows.
      *
      * @param victimKeys the keys of the group's pages and values in the victims, live or not
      */
@@ -120,12 +121,12 @@ final class GroupWriter {
             DeltaSize total = added.addDeltas(root.deltas());
             mergedCount = countMergedDeltas(root.deltas(), added);
             isCompleteFold = tree == null
-                    || (foldsEagerly && total.tombstoneCount() > 0)
+                    || (foldsEagerly && (total.tombstoneCount() > 0 || root.hasFlag(PageRef.HAS_POINTERS)))
                     || total.tombstoneCount() * MIN_ROWS_PER_TOMBSTONE >= tree.count();
             // A delta is not worth writing if one more like it would cause a fold.
             boolean isNearlyFull = computeWeight(total) + added.sizeBytes() >= foldBytes;
             // A delta has no range tombstones, so a range delete is applied to all deltas and the tree at once.
-            isFold = isCompleteFold || !deletedRanges.isEmpty() || isNearlyFull;
+            isFold = isCompleteFold || !deletedRanges.isEmpty() || isNearlyFull || mayHideTooManyValues(added);
             if (tree != null && tree.level() == 0) {
                 boolean mergesAll =
                         mergedCount > 0 && mergedCount == root.deltas().size();
@@ -135,6 +136,21 @@ final class GroupWriter {
                         && reader.cache.isFull()
                         && reader.cache.wasUsed(tree.address());
             }
+        }
+
+        /** Any row of a delta may replace a pointer, and then keeps the space of that value like a tombstone. */
+        private boolean mayHideTooManyValues(DeltaSize added) {
+            return root.hasFlag(PageRef.HAS_POINTERS)
+                    && added.rowCount()
+                                    + root.deltas().stream()
+                                            .mapToLong(GroupWriter.this::countRows)
+                                            .sum()
+                            > MAX_TOMBSTONE_COUNT;
+        }
+
+        private long computeLeafWeight(DeltaSize size) {
+            long hiddenValueCount = root.hasFlag(PageRef.HAS_POINTERS) ? size.rowCount() : 0;
+            return Math.max(computeWeight(size), hiddenValueCount * foldBytes / MAX_TOMBSTONE_COUNT);
         }
 
         private void addNeededPages(List<PageRef> pages) {
@@ -237,7 +253,8 @@ final class GroupWriter {
             List<WeighedLeaf> candidates = new ArrayList<>();
             for (Subtree leaf : leaves) {
                 changes.seekKey(leaf.startKey());
-                candidates.add(new WeighedLeaf(leaf, computeWeight(measureRows(changes, leaf.end(), minLeafWeight))));
+                candidates.add(
+                        new WeighedLeaf(leaf, computeLeafWeight(measureRows(changes, leaf.end(), minLeafWeight))));
             }
             candidates.sort(Comparator.comparingLong(WeighedLeaf::weight));
             List<Subtree> selected = new ArrayList<>();
@@ -269,6 +286,7 @@ final class GroupWriter {
         private DeltaSize measureRows(RowCursor rows, byte @Nullable [] end, int maxBytes) {
             long sizeBytes = 0;
             int tombstoneCount = 0;
+            int rowCount = 0;
             for (; rows.isBelow(end) && sizeBytes < maxBytes; rows.advanceRow()) {
                 boolean isPointer = rows.isPointer
                         || (settings.separatesValue(rows.keyBytes, rows.valueBytes) && !group.isShardLog());
@@ -276,9 +294,18 @@ final class GroupWriter {
                         + rows.keyBytes
                         + (isPointer ? PageRef.POINTER_BYTES : Math.max(0, rows.valueBytes));
                 tombstoneCount += isPointer || rows.isTombstone() ? 1 : 0;
+                rowCount++;
             }
-            return new DeltaSize(sizeBytes, tombstoneCount);
+            return new DeltaSize(sizeBytes, tombstoneCount, rowCount);
         }
+    }
+
+    private int countRows(PageRef delta) {
+        return KeyFilter.findKeyCount(delta.keyFilter()).orElseGet(() -> {
+            try (Page page = reader.readPage(delta, Access.UNCACHED)) {
+                return page.getEntryCount();
+            }
+        });
     }
 
     private List<PageRef> prependDelta(List<PageRef> olderDeltas) throws IOException {

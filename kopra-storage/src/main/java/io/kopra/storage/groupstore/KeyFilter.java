@@ -1,6 +1,7 @@
 package io.kopra.storage.groupstore;
 
 import com.google.common.hash.Hashing;
+import java.util.OptionalInt;
 
 /** A Bloom filter of the keys of a delta. It is part of the group's root, which stays in memory. An empty filter contains every key. */
 final class KeyFilter {
@@ -20,6 +21,13 @@ final class KeyFilter {
         return keyCount > MAX_KEYS_PER_BYTE * MAX_BYTES
                 ? Keys.EMPTY
                 : new byte[Math.min(keyCount + SPARE_BYTES, MAX_BYTES)];
+    }
+
+    /** Returns the argument of {@link #allocateFilter}, unless that was too large for the size of {@code filter} to show it. */
+    static OptionalInt findKeyCount(byte[] filter) {
+        return filter.length == 0 || filter.length == MAX_BYTES
+                ? OptionalInt.empty()
+                : OptionalInt.of(filter.length - SPARE_BYTES);
     }
 
     static long hashKey(byte[] bytes, int offset, int keyBytes) {

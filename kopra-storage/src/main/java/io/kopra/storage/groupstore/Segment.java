@@ -63,6 +63,10 @@ final class Segment {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
+    boolean isInCheckpoint(int checkpointNumber) {
+        return firstCheckpoint <= checkpointNumber && checkpointNumber < endCheckpoint;
+    }
+
     WalFile getFile() {
         return file;
     }

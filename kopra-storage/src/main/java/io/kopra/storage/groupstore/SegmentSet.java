@@ -204,6 +204,14 @@ final class SegmentSet implements Closeable {
         }
     }
 
+    /** Returns the size of the dead segments that the checkpoint {@code checkpointNumber} refers to. */
+    long measureDeadBytes(int checkpointNumber) {
+        return deadSegments.stream()
+                .filter(segment -> segment.isInCheckpoint(checkpointNumber))
+                .mapToLong(segment -> segment.usage.getFileBytes())
+                .sum();
+    }
+
     void deleteOrphans() throws IOException {
         while (!orphanNumbers.isEmpty()) {
             directory.deleteFile(Segment.formatName(orphanNumbers.removeFirst()));

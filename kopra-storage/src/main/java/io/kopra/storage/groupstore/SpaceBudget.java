@@ -7,8 +7,11 @@ import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * Keeps checkpoints within the free disk space. A checkpoint is atomic and frees nothing before it ends, while a write of a few
+ * The store's one account of the free disk space. A checkpoint is atomic and frees nothing before it ends, while a write of a few
  * bytes may rewrite a whole leaf. One that can never fit would block all later ones, and so all deletes.
+ *
+ * <p>The sweep and conversions use the space above {@link DiskReserve#thresholdBytes}. Memtables, which on a full disk have mostly
+ * deletes, use the spare space, which excludes {@link DiskReserve#protectedBytes} and one cleaning. Cleaning may use all of it.
  */
 final class SpaceBudget {
     /** One memtable's checkpoint may take this part of the space that is free or garbage. */
@@ -17,15 +20,37 @@ final class SpaceBudget {
     /** About the most row writes that one run of batches has. */
     private static final int MAX_RUN_WRITE_COUNT = 256 << 10;
 
-    /** A segment with less garbage than this part of its pages is not worth cleaning for space. */
+    /** A segment with less garbage than this part of its pages is cleaned for space only if the total is large. */
     private static final int MAX_PAGE_BYTES_PER_GARBAGE_BYTE = 100;
 
     private final GroupStoreSettings settings;
     private final SegmentSet segments;
+    private final Generations generations;
     private final LongSupplier freeBytes;
     private volatile boolean isDiskFull;
+    private volatile DiskReserve reserve = DiskReserve.NONE;
 
-    SpaceBudget(GroupStoreSettings settings, SegmentSet segments, LongSupplier freeBytes) {
+    /**
+     * What the plan of one checkpoint may use.
+     *
+     * @param shortfallBytes the garbage to free so that the next checkpoints leave the reserve alone, if positive
+     * @param stepBytes see {@link #computeStepBytes}
+     * @param unreservedStepBytes like {@code stepBytes}, of the space above the reserve
+     * @param pinnedCheckpointNumber cleaning a segment of this checkpoint would free nothing yet; negative if there is none
+     */
+    record Limits(
+            boolean isDiskFull,
+            long shortfallBytes,
+            long stepBytes,
+            long unreservedStepBytes,
+            int pinnedCheckpointNumber) {
+        boolean isShortOfSpace() {
+            return isDiskFull || shortfallBytes > 0;
+        }
+    }
+
+    SpaceBudget(GroupStoreSettings settings, SegmentSet segments, Generations generations, LongSupplier freeBytes) {
+        this.generations = generations;
         this.settings = settings;
         this.segments = segments;
         this.freeBytes = freeBytes;
@@ -35,10 +60,49 @@ final class SpaceBudget {
         isDiskFull = value;
     }
 
+    void setReserve(DiskReserve value) {
+        reserve = value;
+    }
+
+    Limits computeLimits(boolean countsAsFull) {
+        long unreservedBytes = computeUnreservedBytes();
+        // A checkpoint has a step of the sweep, a step of cleaning, and a memtable with the victim that ends that step.
+        long headroomBytes = SPARE_BYTES_PER_CHECKPOINT_BYTE * (getCleaningBytes() + settings.memtableBytes());
+        boolean isShort = countsAsFull || unreservedBytes < headroomBytes;
+        return new Limits(
+                countsAsFull,
+                isShort ? Math.min(headroomBytes - unreservedBytes, computeReclaimableBytes()) : 0,
+                computeStepBytes(),
+                Math.max(getMinBudgetBytes(), unreservedBytes / SPARE_BYTES_PER_CHECKPOINT_BYTE),
+                isShort ? findPinnedCheckpointNumber() : -1);
+    }
+
+    /** Returns the newest checkpoint whose snapshots keep more dead segments than one cleaning writes, or -1. */
+    private int findPinnedCheckpointNumber() {
+        return generations.listCheckpointNumbers().reversed().stream()
+                .filter(number -> segments.measureDeadBytes(number) > getCleaningBytes())
+                .findFirst()
+                .orElse(-1);
+    }
+
+    /** Cleaning replaces the ancestors of the pages that it moves, so it cannot remove the last garbage. */
+    private long computeReclaimableBytes() {
+        return segments.getGarbageBytes() - getCleaningBytes();
+    }
+
+    private long computeUnreservedBytes() {
+        return freeBytes.getAsLong() - reserve.thresholdBytes();
+    }
+
+    /** Any thread may call this. */
+    long computeSpareBytes() {
+        return freeBytes.getAsLong() - reserve.protectedBytes() - getCleaningBytes();
+    }
+
     /** Returns whether the free space is well above what the conversion of all leaves could add. */
     boolean hasSpaceForConversion() {
         return !isDiskFull
-                && freeBytes.getAsLong() > 2 * segments.getFileBytes() / ValueWriter.MIN_LEAF_BYTES_PER_ADDED_BYTE;
+                && computeUnreservedBytes() > 2 * segments.getFileBytes() / ValueWriter.MIN_LEAF_BYTES_PER_ADDED_BYTE;
     }
 
     /** Returns whether {@code memtable} should take no more writes, whatever its size. */
@@ -59,7 +123,7 @@ final class SpaceBudget {
     /** Also counts a step of the sweep, which may end with the fold of a group. */
     boolean hasSpaceFor(Memtable memtable, long sweepBytes) {
         return estimateRewrittenBytes(memtable.getRowWriteCount()) + memtable.getPublishedBytes() + 2 * sweepBytes
-                <= freeBytes.getAsLong() - getCleaningBytes();
+                <= computeSpareBytes();
     }
 
     /** Returns the most row writes of one slice, if a memtable does not fit as a whole. */
@@ -69,8 +133,7 @@ final class SpaceBudget {
 
     /** Returns what one checkpoint may rewrite for work that can be divided. */
     long computeStepBytes() {
-        long spareBytes = freeBytes.getAsLong() - getCleaningBytes();
-        return Math.max(getMinBudgetBytes(), spareBytes / SPARE_BYTES_PER_CHECKPOINT_BYTE);
+        return Math.max(getMinBudgetBytes(), computeSpareBytes() / SPARE_BYTES_PER_CHECKPOINT_BYTE);
     }
 
     /** Returns the budget of a checkpoint's {@link Victims}. */
@@ -83,7 +146,7 @@ final class SpaceBudget {
         long victimBytes = victims.stream()
                 .mapToLong(victim -> victim.usage.getFileBytes())
                 .sum();
-        return LongMath.saturatedAdd(freeBytes.getAsLong() - getCleaningBytes(), victimBytes);
+        return LongMath.saturatedAdd(computeSpareBytes(), victimBytes);
     }
 
     /** Returns the most that any checkpoint may write. It frees nothing until the index has had the space to flush. */
@@ -93,15 +156,17 @@ final class SpaceBudget {
 
     /** Returns the cheapest segments whose live pages fit in the free space, and in one new segment. */
     List<Segment> selectVictims() {
+        int pinnedCheckpointNumber = findPinnedCheckpointNumber();
+        boolean takesAnyGarbage = computeReclaimableBytes() > 0;
         List<Segment> candidates = segments.getLiveSegments().stream()
-                .filter(segment ->
-                        segment.usage.getGarbageBytes() > segment.usage.pageBytes() / MAX_PAGE_BYTES_PER_GARBAGE_BYTE)
+                .filter(segment -> segment.firstCheckpoint > pinnedCheckpointNumber)
+                .filter(segment -> segment.usage.getGarbageBytes()
+                        > (takesAnyGarbage ? 0 : segment.usage.pageBytes() / MAX_PAGE_BYTES_PER_GARBAGE_BYTE))
                 .sorted(Comparator.comparingDouble(segment -> segment.usage.computeCostPerFreedByte()))
                 .toList();
         long remainingBytes = Math.min(computeWritableBytes() / 8 * 7, getCleaningBytes());
         List<Segment> victims = new ArrayList<>();
         for (Segment candidate : candidates) {
-
             if (candidate.usage.estimateMovedBytes() <= remainingBytes) {
                 remainingBytes -= candidate.usage.estimateMovedBytes();
                 victims.add(candidate);
@@ -117,7 +182,7 @@ final class SpaceBudget {
     }
 
     private long computeBudgetBytes() {
-        long spareBytes = freeBytes.getAsLong() - getCleaningBytes();
+        long spareBytes = computeSpareBytes();
         return Math.max(
                 getMinBudgetBytes(),
                 spareBytes / SPARE_BYTES_PER_CHECKPOINT_BYTE

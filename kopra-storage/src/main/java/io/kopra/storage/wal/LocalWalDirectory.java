@@ -82,8 +82,8 @@ public final class LocalWalDirectory implements WalDirectory {
     public void syncDirectory() throws IOException {
         try {
             DurableFiles.syncDirectory(path);
-        } catch (FileSystemException e) {
-            throw isDescriptorShortage(e) ? classifyAllocationFailure(e) : e;
+        } catch (IOException e) {
+            throw classifyAllocationFailure(e);
         }
     }
 
@@ -164,7 +164,11 @@ public final class LocalWalDirectory implements WalDirectory {
 
         @Override
         public void syncData() throws IOException {
-            channel.force(false);
+            try {
+                channel.force(false);
+            } catch (IOException e) {
+                throw classifyAllocationFailure(e);
+            }
         }
 
         @Override

@@ -29,6 +29,11 @@ public interface WalFile extends Closeable {
         writeBlocks(offset, source);
     }
 
-    /** Makes the content and size of the file durable, as {@code fdatasync} does. */
+    /**
+     * Makes the content and size of the file durable, as {@code fdatasync} does.
+     *
+     * @throws io.kopra.storage.DiskFullException if there is no space, as on NFS or a thin volume; the unsynced blocks are then
+     *     undefined, whatever a later sync returns, until they are written again
+     */
     void syncData() throws IOException;
 }

@@ -33,7 +33,7 @@ public final class WriteAheadLog implements Closeable {
 
     private @Nullable UnsyncedFrame unsyncedFrame;
 
-    /** A write at {@link #syncedEnd} has found no space, and may have left any part of its frame. */
+    /** A write at {@link #syncedEnd}, or its sync, has found no space, and may have left any part of its frame. */
     private boolean hasTornFrame;
 
     private volatile long writtenBytes;
@@ -75,11 +75,10 @@ public final class WriteAheadLog implements Closeable {
     public void sealLog() throws IOException {
         try {
             writeFrame(List.of());
+            syncBatches();
         } catch (DiskFullException e) {
             // The last segment has no free block, and so no torn header, or else the next append seals it first.
-            return;
         }
-        syncBatches();
     }
 
     /**
@@ -136,14 +135,24 @@ public final class WriteAheadLog implements Closeable {
         writtenBytes = getWrittenBytes() + frameBytes;
     }
 
-    /** Makes the appended frame durable. */
+    /**
+     * Makes the appended frame durable.
+     *
+     * @throws DiskFullException if there is no space; the frame's batches must then be appended again
+     */
     public void syncBatches() throws IOException {
         UnsyncedFrame frame = unsyncedFrame;
         if (frame == null) {
             throw new InvariantViolationError("WAL sync without an append, or after a failure");
         }
         unsyncedFrame = null;
-        frame.segment().file().syncData();
+        try {
+            frame.segment().file().syncData();
+        } catch (DiskFullException e) {
+            syncedEnd = frame.start();
+            hasTornFrame = true;
+            throw e;
+        }
         if (frame.start().offset() == 0) {
             pool.markLive(frame.segment(), frame.header().firstSequence());
         }

@@ -146,6 +146,26 @@ class WriteAheadLogTest {
     }
 
     @Test
+    void repeatsAFrameWhoseSyncFoundNoSpace() throws IOException {
+        for (int syncedCount = 0; syncedCount < 8; syncedCount++) {
+            createLog();
+            writeBatches(1, syncedCount);
+            log.prepareSegment();
+            long sequence = syncedCount + 1L;
+            directory.setLacksSpaceForSyncs(true);
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThatThrownBy(() -> writeBatches(sequence, sequence)).isInstanceOf(DiskFullException.class);
+            }
+
+            directory.setLacksSpaceForSyncs(false);
+            writeBatches(sequence, sequence + 1);
+
+            assertThat(recoverLog(1)).isEqualTo(sequence + 1);
+            assertThat(recoveredBatches).isEqualTo(createRecords(1, sequence + 1));
+        }
+    }
+
+    @Test
     void restartsOnFullDiskAndResumesWhenThereIsSpace() throws IOException {
         writeBatches(1, 7);
         directory.setFull(true);

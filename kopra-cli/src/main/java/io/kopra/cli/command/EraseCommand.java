@@ -28,6 +28,7 @@ import java.util.concurrent.Callable;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "erase-deleted",
@@ -46,6 +47,13 @@ final class EraseCommand implements KopraCommand {
 
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
+
+    @Option(
+            names = "--wiped",
+            paramLabel = "ADDRESS",
+            split = ",",
+            description = "A node that was removed while it was stopped, and whose data directory no longer exists.")
+    List<String> wipedAddresses = new ArrayList<>();
 
     @Override
     public CommandResult runCommand(Terminal terminal) throws Exception {
@@ -96,6 +104,7 @@ final class EraseCommand implements KopraCommand {
                 failures.addAll(eraseSite(admin, shardMap, site));
             }
             failures.addAll(describeKeptShards(shardMap));
+            failures.addAll(describeRemovedNodes(shardMap, wipedAddresses));
             if (!failures.isEmpty()) {
                 throw new CommandException(
                         "UNAVAILABLE",
@@ -150,6 +159,18 @@ final class EraseCommand implements KopraCommand {
                 .map(member -> "Node " + member.getNodeName()
                         + " keeps its copy of the recovered shards until it is removed. Delete its set-aside/ then")
                 .toList();
+    }
+
+    /** The cluster cannot know whether a member that did not answer at its removal has deleted its data since. */
+    static List<String> describeRemovedNodes(ShardMap shardMap, List<String> wipedAddresses) {
+        List<String> addresses = shardMap.getRemovedAddressesList().stream()
+                .distinct()
+                .filter(address -> !wipedAddresses.contains(address))
+                .toList();
+        return addresses.isEmpty()
+                ? List.of()
+                : List.of("Nodes that were removed while they were stopped may keep their rows. Delete their data"
+                        + " directories, and add --wiped " + String.join(",", addresses));
     }
 
     /** Returns the failures. */

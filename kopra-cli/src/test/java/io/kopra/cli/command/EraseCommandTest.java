@@ -46,6 +46,20 @@ class EraseCommandTest {
     }
 
     @Test
+    void namesEachStoppedAndRemovedNodeThatIsNotWiped() {
+        ShardMap shardMap = ShardMap.newBuilder()
+                .addAllRemovedAddresses(List.of("a1:7000", "b1:7000", "c1:7000"))
+                .build();
+
+        assertThat(EraseCommand.describeRemovedNodes(shardMap, List.of("b1:7000")))
+                .singleElement()
+                .asString()
+                .endsWith("--wiped a1:7000,c1:7000");
+        assertThat(EraseCommand.describeRemovedNodes(shardMap, shardMap.getRemovedAddressesList()))
+                .isEmpty();
+    }
+
+    @Test
     void namesOnlyTheNodeThatKeepsRecoveredShards() {
         ShardMap shardMap = ShardMap.newBuilder()
                 .addMembers(Member.newBuilder().setNodeName("a1").setKeepsRecoveredData(true))

@@ -1,6 +1,8 @@
 package io.kopra.core.erasure;
 
+import io.kopra.api.StreamedValue;
 import io.kopra.api.UploadKeys;
+import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.proto.Call;
@@ -12,6 +14,8 @@ import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.RowSpace;
 import io.kopra.core.transaction.ValueIndexBuilder;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One pass that completes the value index of each group whose rows this node stores. Until then, a group of data formats 1 to 6,
  * or a restored one, can keep the chunks of a streamed value whose row is deleted. It precedes an {@link ErasureBarrier} pass.
+ * It fails if a group retains values, because only the application knows whether it has deleted those.
  */
 public final class ValueIndexBarrier {
     private static final int MAX_PENDING_GROUPS = 64;
@@ -26,6 +31,9 @@ public final class ValueIndexBarrier {
     /** The pass fails if an unindexed replica commits nothing for this many lease durations. */
     private static final int TIMEOUT_LEASES = 30;
 
+    private static final int MAX_NAMED_GROUPS = 20;
+
+    private final Set<String> retainingGroupIds = new TreeSet<>();
     private final NodeRuntime runtime;
     private final ReplicaCache replicas;
     private final BiConsumer<Call, Consumer<Response>> callSubmitter;
@@ -45,21 +53,48 @@ public final class ValueIndexBarrier {
                 MAX_PENDING_GROUPS,
                 (String groupId, Consumer<@Nullable String> onGroupFinished) ->
                         replicas.withReplica(groupId, replica -> visitGroup(replica, onGroupFinished)),
-                onFinished)::advancePass);
+                failure -> onFinished.accept(failure == null ? describeRetainedValues() : failure))::advancePass);
     }
 
-    private void visitGroup(Replica replica, Consumer<@Nullable String> onFinished) {
-        if (!lacksIndex(replica)) {
+    private @Nullable String describeRetainedValues() {
+        return retainingGroupIds.isEmpty()
+                ? null
+                : "Groups retain streamed values of 0.5.0 or earlier to which no row refers, such as "
+                        + String.join(", ", retainingGroupIds) + "; release those with `kopra group release-values`";
+    }
+
+    private void checkRetention(Replica replica, Consumer<@Nullable String> onFinished) {
+        if (!replica.hasRows()
+                || replica.getState().getValueIndexPhase() != ValueIndexPhase.VALUES_INDEXED
+                || retainingGroupIds.size() >= MAX_NAMED_GROUPS) {
             onFinished.accept(null);
             return;
         }
         String groupId = replica.getGroupId();
-        long position = replica.getCommitPosition();
+        checkForRows(replica, StreamedValue.RETENTION_KEYS, retainsValues -> {
+            if (retainsValues) {
+                retainingGroupIds.add(groupId);
+            }
+            onFinished.accept(null);
+        });
+    }
+
+    private void checkForRows(Replica replica, KeyRange userKeys, Consumer<Boolean> onResult) {
         Scan scan = Scan.newBuilder()
-                .setRange(RowSpace.getUserSpace(replica.getState()).encodeRange(UploadKeys.ALL_KEYS))
+                .setRange(RowSpace.getUserSpace(replica.getState()).encodeRange(userKeys))
                 .setLimit(1)
                 .build();
-        replicas.queryRows(replica, rows -> rows.scanRows(scan).getRowsCount() > 0, hasValues -> {
+        replicas.queryRows(replica, rows -> rows.scanRows(scan).getRowsCount() > 0, onResult);
+    }
+
+    private void visitGroup(Replica replica, Consumer<@Nullable String> onFinished) {
+        if (!lacksIndex(replica)) {
+            checkRetention(replica, onFinished);
+            return;
+        }
+        String groupId = replica.getGroupId();
+        long position = replica.getCommitPosition();
+        checkForRows(replica, UploadKeys.ALL_KEYS, hasValues -> {
             if (hasValues) {
                 submitStep(groupId, position, runtime.getNowNanos(), onFinished);
             } else {
@@ -82,7 +117,7 @@ public final class ValueIndexBarrier {
     private void checkGroup(
             Replica replica, long previousPosition, long progressNanos, Consumer<@Nullable String> onFinished) {
         if (!lacksIndex(replica)) {
-            onFinished.accept(null);
+            checkRetention(replica, onFinished);
         } else if (replica.getCommitPosition() > previousPosition) {
             submitStep(replica.getGroupId(), replica.getCommitPosition(), runtime.getNowNanos(), onFinished);
         } else if (runtime.getNowNanos() - progressNanos

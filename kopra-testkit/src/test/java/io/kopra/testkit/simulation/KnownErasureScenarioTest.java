@@ -11,12 +11,10 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.MembershipChange;
-import io.kopra.api.proto.PrepareErasureRequest;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
 import io.kopra.core.erasure.ErasureSweeper;
 import io.kopra.core.model.NodeSettings.Timing;
-import io.kopra.core.model.ShardRecords;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
@@ -24,41 +22,11 @@ import io.kopra.testkit.simulation.cluster.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The open bugs that keep a deleted group's data. */
 class KnownErasureScenarioTest {
-    @Test
-    @KnownBug(name = "removed_node_keeps_data", failure = "the erasure's failures while the removed node has the rows")
-    void erasureFailsWhileAStoppedAndRemovedNodeHasTheRows() {
-        ScriptedCluster script = ScriptedCluster.startWithGroup();
-        script.commitWrite(A);
-        script.runFor(LEASE_NANOS);
-        assertThat(script.describeReplica(GROUP_ID, C).getHasRows()).isTrue();
-        Machine removedNode = script.getMachine(C);
-        Runnable _ = removedNode.killProcess();
-        script.runFor(6 * LEASE_NANOS);
-        MoveScript moves = new MoveScript(script);
-        moves.replaceNode(C);
-        script.runUntil(() -> ShardRecords.findMemberById(
-                        moves.getLatestMap(), removedNode.getData().getMemberId())
-                == null);
-        script.runFor(5 * LEASE_NANOS);
-        deleteGroup(script);
-
-        List<String> failures = listErasureFailures(
-                script,
-                script.cluster.getMachines().stream()
-                        .filter(machine -> !machine.equals(removedNode))
-                        .toList());
-
-        assertThat(failures)
-                .as("the erasure's failures while the removed node has the rows")
-                .isNotEmpty();
-    }
-
     /** If C could be promoted, the entries would be gone after this time. */
     @Test
     @KnownBug(name = "outage_delays_erasure", failure = "the stable position of the deleted group")
@@ -141,20 +109,5 @@ class KnownErasureScenarioTest {
                         A, script.createRequest(GROUP_ID).setCommit(commit).build())))
                 .getFirst()
                 .getPosition();
-    }
-
-    /** Runs the two barriers of {@code erase-deleted} on each machine. */
-    private static List<String> listErasureFailures(ScriptedCluster script, List<Machine> machines) {
-        List<Optional<String>> results = new ArrayList<>();
-        for (boolean erasesResults : List.of(true, false)) {
-            PrepareErasureRequest request = PrepareErasureRequest.newBuilder()
-                    .setErasesResults(erasesResults)
-                    .build();
-            int expectedCount = results.size() + machines.size();
-            machines.forEach(machine -> machine.runOnNode(
-                    node -> node.prepareErasure(request, failure -> results.add(Optional.ofNullable(failure)))));
-            script.runUntil(() -> results.size() == expectedCount);
-        }
-        return results.stream().flatMap(Optional::stream).toList();
     }
 }

@@ -12,6 +12,7 @@ import io.kopra.api.KeyRanges;
 import io.kopra.api.Mutations;
 import io.kopra.api.StreamedValue;
 import io.kopra.api.TransactionId;
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.ConditionalWriteResult;
 import io.kopra.api.proto.PrepareErasureRequest;
@@ -29,6 +30,8 @@ import io.kopra.testkit.simulation.workload.ActionRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -137,6 +140,38 @@ class UploadScenarioTest {
 
         assertThat(failures).containsOnlyNulls();
         assertThat(listKeys()).isEmpty();
+    }
+
+    @Test
+    void erasureFailsUntilRetainedValuesAreReleased() {
+        script.testbed.checker().allowUnmodeledWrites(GROUP_ID, StreamedValue.KEY_PREFIX.getPrefixRange());
+        Key orphanKey = createChunkKey(ActionRegistry.encodeTransactionId(1, 1));
+        executeCommit(commit -> commit.setRestoreChunk(RestoreChunk.newBuilder()
+                .addRows(Mutations.createRow(orphanKey.bytes(), ByteString.EMPTY))
+                .setStoredState(ByteString.EMPTY)
+                .setIsLast(true)));
+
+        assertThat(findErasureFailure()).contains("such as " + GROUP_ID + ";", "kopra group release-values");
+
+        executeCommit(commit -> commit.setConditionalWrite(new ConditionalWriteBuilder()
+                .deleteRange(StreamedValue.RETENTION_KEYS)
+                .build()));
+        assertThat(findErasureFailure()).isNull();
+        assertThat(listKeys()).isEmpty();
+    }
+
+    private void executeCommit(UnaryOperator<CommitRequest.Builder> setAction) {
+        long id = script.testbed.registry().allocateId();
+        executeRequest(script.createRequest(GROUP_ID)
+                .setCommit(setAction.apply(script.testbed.client().createCommit(id))));
+    }
+
+    private @Nullable String findErasureFailure() {
+        List<@Nullable String> failures = new ArrayList<>();
+        script.getMachine(A)
+                .runOnNode(node -> node.prepareErasure(PrepareErasureRequest.getDefaultInstance(), failures::add));
+        script.runUntil(() -> !failures.isEmpty());
+        return failures.getFirst();
     }
 
     private TransactionId startUpload(long creationMillis) {

@@ -38,6 +38,7 @@ final class Controller {
     private final FailureDetector detector;
     private final MapStore store;
     private final MemberMonitor monitor;
+    private final OversizedShards oversizedShards = new OversizedShards();
     private final GenerationRequests generationRequests;
     private final BackupChanges backupChanges = new BackupChanges();
 
@@ -138,7 +139,8 @@ final class Controller {
                     : renewed;
         }
         Observations observations = monitor.collectObservations();
-        ShardMap planned = MapPlanner.planMap(shardMap, observations);
+        ShardMap planned = MapPlanner.planMap(
+                shardMap, observations, oversizedShards.updateShards(shardMap, observations, runtime.getNowNanos()));
         if (ProvisionalMaps.isProvisional(shardMap)) {
             return raiseVersionIfUnanswered(raiseVersionIfForced(shardMap, planned), observations);
         }

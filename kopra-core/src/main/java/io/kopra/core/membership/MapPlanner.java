@@ -1,5 +1,8 @@
 package io.kopra.core.membership;
 
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
@@ -13,6 +16,7 @@ import io.kopra.core.proto.AdmissionRequest;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,10 +33,12 @@ import java.util.stream.IntStream;
 final class MapPlanner {
     private final ShardMap shardMap;
     private final Observations observations;
+    private final SetMultimap<Integer, Integer> oversizedShards;
     private final MapEditor editor;
     private final ShardMoves moves;
 
-    private MapPlanner(ShardMap shardMap, Observations observations) {
+    private MapPlanner(ShardMap shardMap, Observations observations, SetMultimap<Integer, Integer> oversizedShards) {
+        this.oversizedShards = oversizedShards;
         this.shardMap = shardMap;
         this.observations = observations;
         editor = new MapEditor(shardMap);
@@ -41,7 +47,13 @@ final class MapPlanner {
 
     /** Returns the next map, or {@code shardMap} itself if nothing can or needs to change now. */
     static ShardMap planMap(ShardMap shardMap, Observations observations) {
-        MapPlanner planner = new MapPlanner(shardMap, observations);
+        return planMap(shardMap, observations, ImmutableSetMultimap.of());
+    }
+
+    /** {@code oversizedShards} is the result of {@link OversizedShards#updateShards}. */
+    static ShardMap planMap(
+            ShardMap shardMap, Observations observations, SetMultimap<Integer, Integer> oversizedShards) {
+        MapPlanner planner = new MapPlanner(shardMap, observations, oversizedShards);
         for (Member forced : shardMap.getMembersList()) {
             Set<Integer> abandonedIds = planner.chooseAbandonedMembers(forced);
             if (!abandonedIds.isEmpty()) {
@@ -298,7 +310,8 @@ final class MapPlanner {
         if (owners.stream().allMatch(owner -> isSettled(owner, site))) {
             return;
         }
-        MoveLimits limits = new MoveLimits(observations);
+        MoveLimits limits = new MoveLimits(observations, oversizedShards);
+        Map<Integer, Member> ownersById = Maps.uniqueIndex(owners, Member::getMemberId);
         Map<Integer, Member> ownersByShard = new LinkedHashMap<>();
         for (Member owner : owners) {
             if (owner.getIsAbandoned()) {
@@ -308,11 +321,11 @@ final class MapPlanner {
             TargetShards.getShards(owner).stream().forEach(index -> {
                 ownersByShard.put(index, owner);
                 limits.addHolder(ShardRecords.getSourceId(editor.getShard(index), site));
+                Member voter = ownersById.get(ShardRecords.getVoterId(editor.getShard(index), site));
                 if (moves.isMoving(index, site)) {
-                    limits.addMove(owner);
-                } else if (ShardRecords.getVoterId(editor.getShard(index), site) == owner.getMemberId()
-                        && ShardRecords.findBackfill(editor.getShard(index), site) != null) {
-                    limits.addBackfill(owner);
+                    limits.addMove(ownersById.getOrDefault(findReceiverId(index, site), owner));
+                } else if (voter != null && ShardRecords.findBackfill(editor.getShard(index), site) != null) {
+                    limits.addBackfill(voter);
                 }
             });
         }
@@ -320,15 +333,51 @@ final class MapPlanner {
             Member owner = Objects.requireNonNull(ownersByShard.get(index));
             int memberId = editor.getShard(index).getMemberIds(site);
             int targetId = owner.getMemberId();
+            Member receiver = owner;
             if (owner.getIsAbandoned()) {
                 targetId = chooseSubstituteId(memberId, owners);
-            } else if (memberId != targetId && !moves.isMoving(index, site) && !limits.hasDiskSpace(owner)) {
-                targetId = ShardRecords.NO_MEMBER;
+            } else if (memberId != targetId
+                    && !(moves.isMoving(index, site) && editor.findLearnerId(index, site) == targetId)
+                    && !limits.hasDiskSpace(owner, index)) {
+                targetId = chooseTargetWithSpace(index, owner, ownersById, limits);
+                receiver = ownersById.getOrDefault(targetId, owner);
             }
-            if (moves.tryMoveShard(index, site, targetId, memberId == targetId || limits.allowsPlannedMove(owner))) {
-                limits.addMove(owner);
+            boolean mayStart = memberId == targetId
+                    || (receiver.equals(owner) ? limits.allowsPlannedMove(owner) : limits.allowsCopy(receiver));
+            if (moves.tryMoveShard(index, site, targetId, mayStart)) {
+                limits.addMove(receiver);
             }
         }
+    }
+
+    /** Returns the member that a running move copies the shard to. */
+    private int findReceiverId(int index, int site) {
+        int learnerId = editor.findLearnerId(index, site);
+        return learnerId == ShardRecords.NO_MEMBER ? editor.getShard(index).getMemberIds(site) : learnerId;
+    }
+
+    /**
+     * Returns the member that takes a shard for which {@code owner} has no disk space, or {@code NO_MEMBER}. The shard stays with
+     * another owner. It leaves a member that is absent or gives up its shards, for the owner with the most free space.
+     */
+    private int chooseTargetWithSpace(int index, Member owner, Map<Integer, Member> ownersById, MoveLimits limits) {
+        int site = owner.getSite();
+        int memberId = editor.getShard(index).getMemberIds(site);
+        boolean isMoving = moves.isMoving(index, site);
+        if (ownersById.containsKey(memberId) && !(isMoving && moves.isDownOrFull(memberId))) {
+            return ShardRecords.NO_MEMBER;
+        }
+        int learnerId = editor.findLearnerId(index, site);
+        if (ownersById.containsKey(learnerId) && observations.canJoin(learnerId)) {
+            return learnerId;
+        }
+        return ownersById.values().stream()
+                .filter(other -> !other.getIsAbandoned()
+                        && observations.canJoin(other.getMemberId())
+                        && limits.hasDiskSpace(other, index))
+                .max(Comparator.comparingLong(limits::computeRemainingBytes))
+                .map(Member::getMemberId)
+                .orElse(isMoving && learnerId == ShardRecords.NO_MEMBER ? owner.getMemberId() : ShardRecords.NO_MEMBER);
     }
 
     /** A plan runs on the event loop, and most sites have nothing to move. */

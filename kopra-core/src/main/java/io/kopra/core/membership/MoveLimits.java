@@ -2,6 +2,7 @@ package io.kopra.core.membership;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import io.kopra.api.proto.Member;
 import io.kopra.core.model.MemberNames;
 import io.kopra.core.proto.MemberReport;
@@ -19,6 +20,7 @@ final class MoveLimits {
     private static final double MAX_EXCESS_FRACTION = 0.1;
 
     private final Map<Integer, MemberReport> reports;
+    private final SetMultimap<Integer, Integer> oversizedShards;
     private final Multiset<Integer> holderIds = HashMultiset.create();
     private final Multiset<Integer> backfillerIds = HashMultiset.create();
     private final Multiset<Integer> receiverIds = HashMultiset.create();
@@ -28,7 +30,8 @@ final class MoveLimits {
 
     private long meanShardBytes = -1;
 
-    MoveLimits(Observations observations) {
+    MoveLimits(Observations observations, SetMultimap<Integer, Integer> oversizedShards) {
+        this.oversizedShards = oversizedShards;
         reports = observations.liveReports();
     }
 
@@ -50,18 +53,31 @@ final class MoveLimits {
 
     boolean allowsPlannedMove(Member receiver) {
         int incomingCount = receiverIds.count(receiver.getMemberId());
-        return receiverIds.size() < Math.ceilDiv(holderIds.size(), MOVING_SHARD_DIVISOR)
-                && incomingCount < MAX_INCOMING_SHARDS
+        return allowsCopy(receiver)
                 && holderIds.count(receiver.getMemberId()) + incomingCount
                         < receiver.getShardCount()
                                 + Math.max(1, (int) (receiver.getShardCount() * MAX_EXCESS_FRACTION));
     }
 
-    /** Returns whether the receiver's disk can take its incoming shards and one more, each of the site's mean size. */
-    boolean hasDiskSpace(Member receiver) {
-        MemberReport report = reports.get(receiver.getMemberId());
-        long shardCount = receivingNodeNames.count(MemberNames.getNodeName(receiver.getNodeName())) + 1L;
-        return report == null || shardCount * getMeanShardBytes() <= report.getFreeBytes();
+    /** Like {@link #allowsPlannedMove}, for a shard beyond the receiver's target. */
+    boolean allowsCopy(Member receiver) {
+        return receiverIds.size() < Math.ceilDiv(holderIds.size(), MOVING_SHARD_DIVISOR)
+                && receiverIds.count(receiver.getMemberId()) < MAX_INCOMING_SHARDS;
+    }
+
+    /** Returns whether the receiver's disk can take {@code shard}, which has the site's mean size unless a copy has shown more. */
+    boolean hasDiskSpace(Member receiver, int shard) {
+        return !oversizedShards.containsEntry(receiver.getMemberId(), shard)
+                && (!reports.containsKey(receiver.getMemberId())
+                        || getMeanShardBytes() <= computeRemainingBytes(receiver));
+    }
+
+    /** Returns the free space that is left after the incoming shards, each of the site's mean size. */
+    long computeRemainingBytes(Member receiver) {
+        long shardCount = receivingNodeNames.count(MemberNames.getNodeName(receiver.getNodeName()));
+        return reports.getOrDefault(receiver.getMemberId(), MemberReport.getDefaultInstance())
+                        .getFreeBytes()
+                - shardCount * getMeanShardBytes();
     }
 
     private long getMeanShardBytes() {

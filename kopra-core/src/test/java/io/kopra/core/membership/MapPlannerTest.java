@@ -267,6 +267,27 @@ class MapPlannerTest {
         assertThat(countStoredShards(getMember("a1"))).isEqualTo(40);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shardsWhoseTargetHasNoSpaceMoveToAnotherMember(boolean isSourceDead) {
+        shardMap = createMap(3, 3, 96);
+        capacitiesInShards.put("a1", 36);
+        if (isSourceDead) {
+            downIds.add(getMember("a0").getMemberId());
+            deadIds.addAll(downIds);
+        } else {
+            applyChange(MembershipChange.newBuilder().setDrain("a0"));
+        }
+
+        IntStream.range(0, 60).forEach(_ -> planOnce(Map.of()));
+
+        assertThat(countStoredShards(getMember("a1"))).isEqualTo(36);
+        assertThat(countStoredShards(getMember("a2"))).isEqualTo(60);
+        long version = shardMap.getVersion();
+        planOnce(Map.of());
+        assertThat(shardMap.getVersion()).isEqualTo(version);
+    }
+
     @Test
     void plannedMovesAreBoundedAndStartOnlyInIntactShards() {
         applyChange(MembershipChange.newBuilder().setDrain("a0"));

@@ -24,6 +24,7 @@ import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.junit.KnownBug;
+import io.kopra.testkit.simulation.cluster.Hardware;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.workload.Action;
 import java.util.List;
@@ -167,6 +168,48 @@ class FullDiskScenarioTest {
         assertThat(getCommitPosition(C))
                 .as("the commit position on the full disk")
                 .isEqualTo(getCommitPosition(A));
+    }
+
+    @Test
+    void moveThatHasFilledItsTargetWaitsForMoreSpace() {
+        assertThat(restartsMoveAfterFullDisk(/* storedBytes= */ 900)).isFalse();
+
+        script.cluster.getMachines().getLast().getHardware().freeBytes = 2_000;
+
+        script.runUntil(this::hasTargetCopy);
+    }
+
+    @Test
+    void moveIsRepeatedIfAnotherProgramHasFilledItsTarget() {
+        assertThat(restartsMoveAfterFullDisk(/* storedBytes= */ 10)).isTrue();
+    }
+
+    /** The new node has 1,000 free bytes, and its disk becomes full when it has {@code storedBytes} of the group's shard. */
+    private boolean restartsMoveAfterFullDisk(long storedBytes) {
+        script.commitWrite(A);
+        MoveScript moves = new MoveScript(script);
+        Runnable _ = script.dropCopyMessages(
+                sent -> sent.isRowRequest() && sent.request().getShard() == moves.getShardIndex());
+        Hardware target = moves.replaceNode(A).getHardware();
+        target.freeBytes = 1_000;
+        script.runUntil(this::hasTargetCopy);
+        script.runFor(LEASE_NANOS);
+
+        target.storedBytes = storedBytes;
+        Runnable freeSpace = target.fullDisk.addHold();
+        script.runUntil(() -> !hasTargetCopy());
+        target.storedBytes = 0;
+        freeSpace.run();
+        return script.cluster.getScheduler().runUntil(this::hasTargetCopy, 30 * LEASE_NANOS);
+    }
+
+    private boolean hasTargetCopy() {
+        return script.cluster
+                .getMachines()
+                .getLast()
+                .getHardware()
+                .store
+                .containsShard(new MoveScript(script).getShardIndex());
     }
 
     private void deleteHalfBehindPutsWithoutSpace() {

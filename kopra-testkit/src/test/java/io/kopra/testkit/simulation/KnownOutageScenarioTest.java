@@ -25,7 +25,6 @@ import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
-import io.kopra.testkit.simulation.cluster.Hardware;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.SimulatedClock;
@@ -37,7 +36,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -329,29 +327,6 @@ class KnownOutageScenarioTest {
                     .as("the shards that the replaced node keeps")
                     .doesNotContain(replacedId);
         }
-    }
-
-    /** The new node's disk is full whenever it has data of the group's shard. */
-    @Test
-    @KnownBug(name = "move_refills_small_disk", failure = "the times that the move has filled the disk")
-    void moveThatHasFilledItsTargetIsNotRepeatedAtOnce() {
-        ScriptedCluster script = startThreeSites(Timing.DEFAULT);
-        script.commitWrite(A);
-        MoveScript moves = new MoveScript(script);
-        Runnable _ = script.dropCopyMessages(
-                sent -> sent.isRowRequest() && sent.request().getShard() == moves.getShardIndex());
-        Hardware target = moves.replaceNode(A).getHardware();
-        BooleanSupplier hasShard = () -> target.store.containsShard(moves.getShardIndex());
-
-        int fillCount = 0;
-        while (fillCount < 5 && script.cluster.getScheduler().runUntil(hasShard, 30 * LEASE_NANOS)) {
-            fillCount++;
-            Runnable freeSpace = target.fullDisk.addHold();
-            script.runUntil(() -> !hasShard.getAsBoolean());
-            freeSpace.run();
-        }
-
-        assertThat(fillCount).as("the times that the move has filled the disk").isLessThanOrEqualTo(1);
     }
 
     @Test

@@ -25,6 +25,11 @@ public final class Hardware {
     /** While suspended, free space is below the reserve. */
     public final Suspension fullDisk = new Suspension();
 
+    /** What the member reports to the controller. Storing rows changes neither. */
+    public long storedBytes;
+
+    public long freeBytes;
+
     /** The part of the reserve that missed puts may take. Storing them does not lower it. */
     public long spareBytes = Long.MAX_VALUE;
 

@@ -95,6 +95,16 @@ final class SimulatedStorage implements Storage {
     }
 
     @Override
+    public long getStoredBytes() {
+        return hardware.storedBytes;
+    }
+
+    @Override
+    public long getFreeBytes() {
+        return hardware.freeBytes;
+    }
+
+    @Override
     public long getSpareBytes() {
         return hardware.spareBytes;
     }

@@ -1,0 +1,26 @@
+# move_refills_small_disk
+
+Also `move_waits_for_full_target`.
+
+**Found by** an independent model testing moves onto small disks. The second was a known limit of the assignment.
+
+**How it showed.** A node with 240 MiB above its reserve copied a shard of 300 MiB until its disk was full, dropped it, and started again every 12 s. Its other shards lost their vote each time,
+and the moves behind that one never ran. And the shards of a dead or draining node waited for a target without space, although another node had space.
+
+**Cause.** The planner knows only the mean size of a site's shards, and did not remember a failed copy. It considered no member but a shard's target.
+
+**Fix.**
+- `OversizedShards` compares a learner's reports at the start of a copy and when its disk becomes full. If the store has grown by a quarter of the free space, the oldest unfinished copy is taken for the cause.
+  That shard does not move there for an hour, or until the member has half as much free space again. A disk that another program has filled delays nothing.
+- A shard that must leave its member, and does not fit on its target, moves to the owner with the most free space. It stays a pending move, and continues to the target when that has space.
+
+| Rejected | Reason |
+|---|---|
+| Report the size of each shard | The store counts bytes by file, and a file has pages of all shards |
+| A delay after any full disk | It would delay every concurrent move, and the rebuild after another program has freed the disk |
+| Weigh the targets by disk size | It changes the assignment of every site, and still misses one large shard |
+
+**What remains.** The first copy of such a shard still fills the disk. So does one more each hour, and after a change of the controller.
+
+**Tests.** `FullDiskScenarioTest.moveThatHasFilledItsTargetWaitsForMoreSpace`, whose control is `moveIsRepeatedIfAnotherProgramHasFilledItsTarget`, and `MapPlannerTest.shardsWhoseTargetHasNoSpaceMoveToAnotherMember`.
+The first replaces a scenario whose members reported no sizes.

@@ -26,6 +26,7 @@ Also `catch_up_passes_disk_reserve`, `steady_deletes_starve_cleaning` and `spars
 |---|---|
 | Only slow the sweep while cleaning is due | Tried. The test's peak stayed at 148% of the rows: cleaning moved unswept values to young files, whose garbage did not count for two minutes. An unpaced pass now ignores age |
 | Checkpoints leave an eighth of the reserve, like missed writes | Tried. The catch-up's script still fell to 125 MiB, when cleaning and a compaction peaked together |
+| A checkpoint may exceed the spare space by the size of its victims, as before | Tried. The script fell to 100 MiB. Capped at one cleaning, it stayed above 230 |
 | No step at all while cleaning is due | Under heavy overwrites cleaning is always due, so nothing would be erased |
 | Clean no file that any older snapshot can read | Overlapping short transactions would stop cleaning for good |
 | Apply the trigger's factor of 1.1 to the target in bytes | With 100 GB of garbage it would start 10 GB too late |
@@ -37,3 +38,10 @@ A full disk takes scattered deletes in smaller checkpoints. No format changes.
 while space is short. A full voter still logs a mark for each missed group, and takes delete-only entries, without a limit of their own.
 
 **Tests.** `DiskSpaceTest`. All but its test of `fsync` fail on 0.6.0.
+
+## Two more limits of the store, found by reading
+
+| Limit | Fix | Test |
+|---|---|---|
+| A step of the sweep was bounded only in page bytes, so groups of one small row could put 4 million keys on the heap | At most 65,536 groups in a step | `DiskSpaceTest.stepOfTheSweepHasABoundedNumberOfGroups` |
+| A read that had to open its page file stopped the node if no descriptor was free | It first closes other page files | `SegmentTest.readClosesAnotherSegmentIfNoDescriptorIsFree` |

@@ -28,6 +28,9 @@ final class CheckpointWriter {
     /** The groups of one scan of the index. */
     private static final int GROUPS_PER_SWEEP_BATCH = 128;
 
+    /** Each swept group has a key on the heap and in the index's batch, however few bytes its pages have. */
+    static final int MAX_GROUPS_PER_SWEEP_STEP = 512 * GROUPS_PER_SWEEP_BATCH;
+
     private static final int MAX_HELPER_COUNT = 7;
 
     /** Helpers join when the next memtable is fuller than the checkpoint is complete, by this fraction. */
@@ -219,7 +222,9 @@ final class CheckpointWriter {
                     pauseAction.run();
                 }
             }
-        } while (step.remainingBytes > 0 && !step.position.isEmpty());
+        } while (step.remainingBytes > 0
+                && !step.position.isEmpty()
+                && sweptGroupKeys.size() < MAX_GROUPS_PER_SWEEP_STEP);
     }
 
     private static ByteString getStartPosition(List<GroupKey> groups, int index) {

@@ -31,6 +31,19 @@ final class OpenSegments {
         }
     }
 
+    /** Frees a file descriptor, and returns false if no file is open. */
+    boolean tryCloseOldestFile() throws IOException {
+        WalFile oldest;
+        synchronized (this) {
+            if (files.isEmpty()) {
+                return false;
+            }
+            oldest = files.removeFirst();
+        }
+        oldest.close();
+        return true;
+    }
+
     synchronized void removeFile(WalFile file) {
         files.remove(file);
     }

@@ -1,6 +1,7 @@
 package io.kopra.storage.groupstore;
 
 import io.kopra.storage.DataDamageException;
+import io.kopra.storage.DiskFullException;
 import io.kopra.storage.wal.BlockBuffer;
 import io.kopra.storage.wal.WalDirectory;
 import io.kopra.storage.wal.WalFile;
@@ -151,8 +152,21 @@ final class Segment {
         if (file.equals(closedFile)) {
             openSegments.removeFile(closedFile);
             closedFile.close();
-            file = directory.openFile(formatName(number));
+            file = openExistingFile();
             openSegments.addFile(file);
+        }
+    }
+
+    /** A failed read stops the node, so other segments give up their descriptors if the process has none left. */
+    private WalFile openExistingFile() throws IOException {
+        while (true) {
+            try {
+                return directory.openFile(formatName(number));
+            } catch (DiskFullException e) {
+                if (!openSegments.tryCloseOldestFile()) {
+                    throw e;
+                }
+            }
         }
     }
 }

@@ -141,12 +141,15 @@ final class SpaceBudget {
         return Math.min(computeStepBytes(), 2L * settings.memtableBytes());
     }
 
-    /** Returns what a checkpoint can write and still leave the space that cleaning needs, once {@code victims} are deleted. */
+    /**
+     * Returns what a checkpoint can write and still leave the space that cleaning needs, once {@code victims} are deleted. Until then
+     * it may take that space, but no protected space.
+     */
     long computeMaxBytes(List<Segment> victims) {
         long victimBytes = victims.stream()
                 .mapToLong(victim -> victim.usage.getFileBytes())
                 .sum();
-        return LongMath.saturatedAdd(computeSpareBytes(), victimBytes);
+        return LongMath.saturatedAdd(computeSpareBytes(), Math.min(victimBytes, getCleaningBytes()));
     }
 
     /** Returns the most that any checkpoint may write. It frees nothing until the index has had the space to flush. */

@@ -215,6 +215,19 @@ class DiskSpaceTest {
     }
 
     @Test
+    void stepOfTheSweepHasABoundedNumberOfGroups() throws IOException {
+        fixture = new StoreFixture(new GroupStoreSettings(32 << 20, 1 << 20, 8 << 10, 48 << 10, 8 << 20));
+        appendRows(CheckpointWriter.MAX_GROUPS_PER_SWEEP_STEP + 1_000, 1, 1);
+        fixture.store.startErasure();
+
+        fixture.runMaintenanceAfter(SECOND, false);
+        assertThat(fixture.store.isErasureComplete()).isFalse();
+
+        fixture.runMaintenanceAfter(SECOND, false);
+        assertThat(fixture.store.isErasureComplete()).isTrue();
+    }
+
+    @Test
     void repeatsACheckpointWhoseSyncFoundNoSpace() throws IOException {
         fixture.applyWrites(List.of(createPut(0, 0, 100)));
         fixture.directory.setLacksSpaceForSyncs(true);

@@ -25,6 +25,14 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Sends each request to node after node until its {@link RetryState} finishes or its deadline passes. */
 final class Dispatcher implements NodeEndpoint.Listener {
     private static final long SHARD_MAP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    /**
+     * {@code POSITION_TOO_OLD} ends a watch for good. A node that is just returning may retain the changes, so all nodes are asked
+     * so many more times while one answers with a temporary error.
+     */
+    private static final int MAX_RETENTION_ROUNDS = 10;
+
+    private static final long RETENTION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final long RECONNECTION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long WATCH_LIMIT_POLL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final String CLOSED_MESSAGE = "The client is closed";
@@ -329,6 +337,12 @@ final class Dispatcher implements NodeEndpoint.Listener {
                     operation.backoffCount++ == 0
                             ? Math.min(delayNanos, operation.deadline.getRemainingNanos(System.nanoTime()) / 2)
                             : delayNanos);
+        } else if (operation.retryState.getResponse().getError().getCode() == ErrorCode.POSITION_TOO_OLD
+                && operation.retryState.pollUnavailableAnswer()
+                && operation.retentionRoundCount++ < MAX_RETENTION_ROUNDS) {
+            operation.failedEndpoints.clear();
+            operation.hasNoUsableEndpoint = false;
+            resumeOperationAfter(operation, RETENTION_POLL_NANOS);
         } else {
             // A watcher must learn at once that no site can serve it.
             finishOperation(operation);

@@ -29,6 +29,9 @@ final class Operation {
     /** The time of the first of {@link #failedEndpoints}, or else of the submission. */
     long failoverNanos = System.nanoTime();
 
+    /** How often a watch has asked all nodes again after {@code POSITION_TOO_OLD}. */
+    int retentionRoundCount;
+
     /** How long after its timeout a copy's response may still arrive. */
     long responseGraceMillis = 500;
 

@@ -48,6 +48,7 @@ public final class RetryState {
     private Response response = NO_RESPONSE;
     private int responseRank = -1;
     private int unknownOutcomeCount;
+    private boolean hasUnavailableAnswer;
 
     /** A copy of the commit may have taken effect, or may still. */
     private boolean hasUndecidedCopy;
@@ -76,7 +77,9 @@ public final class RetryState {
             replaceCommit(request.getCommit().toBuilder().setRetryToken(retryToken));
             return recordFailure(newResponse, 0, Step.BACK_OFF);
         }
-        return switch (newResponse.getError().getCode()) {
+        ErrorCode code = newResponse.getError().getCode();
+        hasUnavailableAnswer |= code == ErrorCode.NO_MAJORITY || code == ErrorCode.UNAVAILABLE;
+        return switch (code) {
             case STALE_POSITION,
                     CONDITION_FAILED,
                     PROCEDURE_FAILED,
@@ -161,6 +164,13 @@ public final class RetryState {
         if (request.hasCommit()) {
             replaceCommit(request.getCommit().toBuilder().setRedirectingSite(site));
         }
+    }
+
+    /** Returns whether a node has answered that it cannot serve the request now, since the previous call. */
+    boolean pollUnavailableAnswer() {
+        boolean hadAnswer = hasUnavailableAnswer;
+        hasUnavailableAnswer = false;
+        return hadAnswer;
     }
 
     boolean hasUndecidedCopy() {

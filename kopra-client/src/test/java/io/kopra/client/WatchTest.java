@@ -15,6 +15,7 @@ import io.kopra.api.proto.WatchRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -92,6 +93,17 @@ class WatchTest extends FakeClusterFixture {
                         .getCompletion()::join)
                 .hasMessageContaining("POSITION_TOO_OLD");
         assertThat(events).containsExactly("change 6");
+    }
+
+    @Test
+    void asksAReturningSiteAgainBeforeItReportsTooOld() {
+        AtomicBoolean hasReturned = new AtomicBoolean();
+        setHandlers(request -> createError(ErrorCode.POSITION_TOO_OLD));
+        home.handler =
+                request -> hasReturned.getAndSet(true) ? createNextChange(request) : createError(ErrorCode.NO_MAJORITY);
+
+        assertThat(client.pollChanges(GROUP, 5, /* historyId= */ -1, TIMEOUT).getPosition())
+                .isEqualTo(6);
     }
 
     @Test

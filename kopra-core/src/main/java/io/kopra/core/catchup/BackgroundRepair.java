@@ -65,11 +65,13 @@ public final class BackgroundRepair {
     private final RepairPacer pacer;
     private final LiveLatency liveLatency;
     private final LogStream stream;
+    private final WaitingOutboxes waitingOutboxes;
     private final Map<WorkKind, WorkIndexScan> scans = new EnumMap<>(WorkKind.class);
     private final ActiveGroups<Repair> repairs = new ActiveGroups<>();
 
     private int loadingCount;
     private boolean isStepScheduled;
+    private boolean isYieldingStep;
     private boolean isProbingStore;
     private long probeStartNanos;
     private long tailCount;
@@ -95,6 +97,7 @@ public final class BackgroundRepair {
             LogStream stream,
             RowFetcher rowFetcher,
             BacklogReader backlog,
+            WaitingOutboxes waitingOutboxes,
             Map<WorkKind, Consumer<Replica>> handlers) {
         this.runtime = runtime;
         this.topology = topology;
@@ -106,6 +109,7 @@ public final class BackgroundRepair {
         this.repairer = repairer;
         this.rowFetcher = rowFetcher;
         this.backlog = backlog;
+        this.waitingOutboxes = waitingOutboxes;
         this.handlers = handlers;
         this.pacer = pacer;
         this.liveLatency = liveLatency;
@@ -151,13 +155,19 @@ public final class BackgroundRepair {
             earlierStreamedCount = runtime.events().getCount(EventCounts.Event.STREAMED_GROUPS);
         }
         int indexedKinds = replicas.pollIndexedKinds();
+        if (WorkKind.RETAINED.isIn(indexedKinds)) {
+            stream.recordRetainingGroup();
+        }
         scans.forEach((kind, scan) -> {
             if (kind.isIn(indexedKinds)) {
                 scan.recordAddedKey();
             }
-            if (scan.tryStartPass() && kind == WorkKind.TAIL) {
+            boolean hasStartedPass = scan.tryStartPass();
+            if (hasStartedPass && kind == WorkKind.TAIL) {
                 previousTailCount = tailCount;
                 tailCount = 0;
+            } else if (hasStartedPass && kind == WorkKind.OUTBOX) {
+                waitingOutboxes.startPass();
             }
         });
         if (!isStepScheduled) {
@@ -167,6 +177,7 @@ public final class BackgroundRepair {
 
     private void runStep() {
         long startNanos = runtime.getNowNanos();
+        isYieldingStep = stream.mustYieldStep();
         pacer.addCredit(startNanos);
         pacer.getRate().setLowMinimum(stream.mayStartSlowly());
         pacer.getRate().recordStoreWait(measureStoreWaitNanos());
@@ -254,14 +265,16 @@ public final class BackgroundRepair {
     }
 
     private boolean canWrite() {
-        return !batches.isBacklogged()
-                && !replicas.isBacklogged()
-                && detector.isHealthy()
-                && !stream.isBehindLiveLanes();
+        return canLoadReplicas() && detector.isHealthy();
     }
 
+    private boolean canLoadReplicas() {
+        return !batches.isBacklogged() && !replicas.isBacklogged() && !isYieldingStep;
+    }
+
+    /** An unhealthy node still visits its outboxes, to count them. */
     private boolean canStartWork(WorkKind kind) {
-        if (!canWrite()) {
+        if (!(kind == WorkKind.OUTBOX ? canLoadReplicas() : canWrite())) {
             return false;
         }
         return switch (kind) {
@@ -287,6 +300,15 @@ public final class BackgroundRepair {
         if (!hasWork) {
             return false;
         }
+        if (kind == WorkKind.OUTBOX) {
+            if (!hasLivePeerAsLeader(replica)) {
+                loadingCount++;
+                waitingOutboxes.countGroup(replica, () -> loadingCount--);
+            }
+            if (!detector.isHealthy()) {
+                return true;
+            }
+        }
         if (stream.getLoadPressure() > 1
                 && isDeferrable(kind, replica)
                 && runtime.environment().random().nextInt(SATURATED_PASSES_PER_VISIT) != 0) {
@@ -305,6 +327,10 @@ public final class BackgroundRepair {
         if (kind != WorkKind.TAIL && kind != WorkKind.OUTBOX) {
             return kind == WorkKind.RETAINED || kind == WorkKind.NON_PREFERRED_LEADER;
         }
+        return hasLivePeerAsLeader(replica);
+    }
+
+    private boolean hasLivePeerAsLeader(Replica replica) {
         Ballot ballot = replica.getPromisedBallot();
         Peer leader = topology.findPeer(ballot.getMemberId());
         return leader != null && !leader.isSuspected() && !localVoter.terms().isFenced(replica.getShard(), ballot);

@@ -24,11 +24,15 @@ final class CatchUpLoad {
     /** The lag of a pause falls in every tick. One that has not, in so many ticks, is from more frames than the node can handle. */
     private static final int MIN_RISING_LAG_TICKS = 3;
 
+    /** A node that stays behind its peers' frames runs one background step in so many step intervals. */
+    private static final int STEPS_PER_MINIMUM_STEP = 8;
+
     private final NodeRuntime runtime;
     private final Topology topology;
     private final LoadMonitor loadMonitor;
     private long lagNanos;
     private int risingLagTickCount;
+    private long nextMinimumStepNanos;
 
     CatchUpLoad(NodeRuntime runtime, Topology topology, LoadMonitor loadMonitor) {
         this.runtime = runtime;
@@ -41,6 +45,25 @@ final class CatchUpLoad {
         long previousLagNanos = lagNanos;
         lagNanos = runtime.environment().network().pollInboundLagNanos();
         risingLagTickCount = isBehindLiveLanes() ? risingLagTickCount + (lagNanos >= previousLagNanos ? 1 : 0) : 0;
+        if (!isBehindLiveLanes()) {
+            nextMinimumStepNanos = runtime.getNowNanos() + runtime.intervals().leaseNanos();
+        }
+    }
+
+    /**
+     * Returns whether a background step must leave the loop to the peers' frames. The lag of a pause ends within a lease duration.
+     * After that, a share of the steps runs anyway, or an overload would stop catch-ups, tails and deliveries.
+     */
+    boolean mustYieldStep() {
+        if (!isBehindLiveLanes()) {
+            return false;
+        }
+        if (runtime.getNowNanos() < nextMinimumStepNanos) {
+            return true;
+        }
+        nextMinimumStepNanos = runtime.getNowNanos()
+                + STEPS_PER_MINIMUM_STEP * runtime.intervals().getStepNanos();
+        return false;
     }
 
     /** Returns whether the entries and votes that this node lacks are probably in its own queues, so that a repair only adds work. */

@@ -1,5 +1,6 @@
 package io.kopra.core.catchup;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
@@ -16,7 +17,9 @@ import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.replica.StoredEntries;
 import io.kopra.core.replica.WorkKind;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Reads retained entries and applied positions from the store of the node at {@code site}. The store has only what is
@@ -32,21 +35,33 @@ record LogPageReader(StoreSnapshot snapshot, int site) {
         List<ByteString> groupKeys = listRetainingGroups(cursor.getGroupKey(), endShard);
         LogPage.Builder page = LogPage.newBuilder();
         long freeBytes = query.getMaxBytes();
+        Map<String, Long> knownPositions = new HashMap<>();
+        for (int index = 0; index < query.getKnownPositions().getGroupIdsCount(); index++) {
+            knownPositions.put(
+                    query.getKnownPositions().getGroupIds(index),
+                    query.getKnownPositions().getPositions(index));
+        }
         for (int index = 0; index < groupKeys.size(); index++) {
             ByteString groupKey = groupKeys.get(index);
-            if (index == MAX_PAGE_GROUPS || freeBytes <= 0) {
+            boolean isBeyondKnownGroups = !query.getKnownEndKey().isEmpty()
+                    && ByteString.unsignedLexicographicalComparator().compare(groupKey, query.getKnownEndKey()) >= 0;
+            if (index == MAX_PAGE_GROUPS || freeBytes <= 0 || isBeyondKnownGroups) {
                 return page.setNextCursor(LogCursor.newBuilder().setGroupKey(groupKey))
                         .build();
             }
             GroupHeader header = ReplicaCodec.loadHeader(snapshot, groupKey);
             Placement placement = header.getState().getPlacement();
-            if (!Placements.isRowSite(placement, receiverSite)) {
+            String groupId = StoreKeys.parseGroupId(groupKey);
+            long knownPosition = knownPositions.getOrDefault(groupId, 0L);
+            if (!Placements.isRowSite(placement, receiverSite) || knownPosition >= header.getCommitPosition()) {
                 continue;
             }
-            long position = Math.max(
-                    header.getStablePosition(), groupKey.equals(cursor.getGroupKey()) ? cursor.getPosition() : 0);
+            long position = Longs.max(
+                    header.getStablePosition(),
+                    knownPosition,
+                    groupKey.equals(cursor.getGroupKey()) ? cursor.getPosition() : 0);
             GroupLog.Builder log = GroupLog.newBuilder()
-                    .setGroupId(StoreKeys.parseGroupId(groupKey))
+                    .setGroupId(groupId)
                     .setFirstPosition(position + 1)
                     .setPromisedBallot(ReplicaCodec.getPromisedBallot(header))
                     .setRowSites(Placements.getRowSites(placement))
@@ -74,6 +89,20 @@ record LogPageReader(StoreSnapshot snapshot, int site) {
             }
         }
         return page.build();
+    }
+
+    /** Adds to this node's own {@code query} the positions of the groups from its cursor on in which this node retains entries. */
+    LogPageQuery.Builder addKnownPositions(LogPageQuery.Builder query, int endShard) {
+        List<ByteString> groupKeys = listRetainingGroups(query.getCursor().getGroupKey(), endShard);
+        if (groupKeys.size() > MAX_PAGE_GROUPS) {
+            query.setKnownEndKey(groupKeys.removeLast());
+        }
+        for (ByteString groupKey : groupKeys) {
+            query.getKnownPositionsBuilder()
+                    .addGroupIds(StoreKeys.parseGroupId(groupKey))
+                    .addPositions(ReplicaCodec.loadHeader(snapshot, groupKey).getCommitPosition());
+        }
+        return query;
     }
 
     /** Returns the position of the group's rows if this site is a full replica there, and otherwise 0. */

@@ -6,8 +6,10 @@ import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Standby;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.CatchUpMessage;
 import io.kopra.core.proto.GroupLog;
 import io.kopra.core.proto.LogCursor;
 import io.kopra.core.proto.LogPage;
@@ -20,8 +22,11 @@ import io.kopra.core.wire.Compression;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +40,7 @@ public final class LogStream {
     private static final int MAX_WINDOW = 64;
     private static final int MAX_PAGE_BYTES = 256 << 10;
 
-    /** After so many consecutive timeouts, a slice is left to the repair of single groups. */
+    /** After so many consecutive timeouts, each twice as long as the last, a slice is left to the repair of single groups. */
     private static final int MAX_TIMEOUT_COUNT = 3;
 
     /** Under light load, the standby ends in so many ticks. The steps stop if the repairs on demand end the light load. */
@@ -50,6 +55,9 @@ public final class LogStream {
     private static final int MAX_SCHEDULE_LEASES = 100;
 
     private static final int MIN_LONG_OUTAGE_LEASES = 5;
+
+    /** The cost of comparing a group's positions, in the unit of {@link RepairPacer}. */
+    private static final double KNOWN_GROUP_COST = 0.5;
 
     /** A pass omits each shard's last seconds. After so many groups, a second pass is cheaper than single repairs of those. */
     private static final int MIN_GROUPS_FOR_SECOND_PASS = 4_096;
@@ -91,6 +99,9 @@ public final class LogStream {
         int timeoutCount;
         int pageCount;
 
+        /** The page at {@link #cursor} has arrived, so the other queries for it no longer matter. */
+        boolean hasPage;
+
         final GroupLag lag = new GroupLag();
 
         Transfer(ShardSlice slice, int sourceIndex) {
@@ -119,8 +130,12 @@ public final class LogStream {
     private final Queue<Transfer> waitingTransfers =
             new PriorityQueue<>(Comparator.comparingInt(transfer -> transfer.slice.firstShard()));
 
+    /** False while this node's work index has never had a group with retained entries. */
+    private boolean mayRetainEntries;
+
     private long standbyStartCount;
     private long startNanos;
+    private long lastStepNanos;
     private long caughtUpNanos;
     private long nextActivationNanos;
     private double loadPressure;
@@ -150,6 +165,7 @@ public final class LogStream {
         this.topology = localVoter.topology();
         this.terms = localVoter.terms();
         this.standby = standby;
+        mayRetainEntries = localVoter.incarnation() > 1;
         load = new CatchUpLoad(runtime, topology, loadMonitor);
         // A node that has just started does not know the length of its outage.
         caughtUpNanos = runtime.getNowNanos()
@@ -163,9 +179,16 @@ public final class LogStream {
                 (int) Math.min(MAX_PAGE_BYTES, runtime.settings().capacity().maxBufferedBytes() / (2 * MAX_WINDOW));
     }
 
+    void recordRetainingGroup() {
+        mayRetainEntries = true;
+    }
+
     boolean isRunning() {
-        return standbyStartCount != standby.getStartCount()
-                || getFirstLaggingShard() < topology.getShardMap().getShardsCount();
+        return standbyStartCount != standby.getStartCount() || standby.getShardCount() > 0 || isInPass();
+    }
+
+    private boolean isInPass() {
+        return getFirstLaggingShard() < topology.getShardMap().getShardsCount();
     }
 
     private int getFirstLaggingShard() {
@@ -206,9 +229,9 @@ public final class LogStream {
         return elapsedFraction * elapsedFraction;
     }
 
-    /** See {@link CatchUpLoad#isBehindLiveLanes}. */
-    boolean isBehindLiveLanes() {
-        return load.isBehindLiveLanes();
+    /** See {@link CatchUpLoad#mustYieldStep}. */
+    boolean mustYieldStep() {
+        return load.mustYieldStep();
     }
 
     /** Returns {@link CatchUpLoad#computePressure} at the last tick. */
@@ -230,6 +253,7 @@ public final class LogStream {
     /** Requests as many pages as the pacer and the window allow. */
     void requestPages() {
         restartIfOutdated();
+        lastStepNanos = runtime.getNowNanos();
         // A node that has just started takes each peer to be responsive.
         if (topology.getPeers().stream()
                 .anyMatch(peer -> peer.isResponsive() && peer.getLastHeartbeat().getSentNanos() == 0)) {
@@ -242,6 +266,9 @@ public final class LogStream {
         }
         while (!transfers.isEmpty() && transfers.element().cursor == null) {
             transfers.remove();
+        }
+        if (load.isBehindLiveLanes()) {
+            return; // More shards would add to the lag.
         }
         standby.activateShards(getFirstLaggingShard());
         activateShardsIfLoadIsLight();
@@ -273,12 +300,15 @@ public final class LogStream {
 
     /** Drops the transfers after another outage, or a change of the shard map. */
     private void restartIfOutdated() {
-        if (standbyStartCount != standby.getStartCount()
+        // A lag starts a standby in each tick, which must not keep the pass from reaching the last shards.
+        if ((standbyStartCount != standby.getStartCount() && !(load.isBehindLiveLanes() && isInPass()))
                 || shardMapVersion != topology.getShardMap().getVersion()) {
             nextShard = getFirstLaggingShard();
             if (standbyStartCount != standby.getStartCount()) {
+                // An unfinished stream keeps its schedule, or each interruption would bring another slow start.
+                long elapsedNanos = caughtUpNanos < startNanos ? lastStepNanos - startNanos : 0;
                 nextShard = 0;
-                startNanos = runtime.getNowNanos();
+                startNanos = runtime.getNowNanos() - elapsedNanos;
                 isSecondPass = false;
                 streamedGroupCount = 0;
             }
@@ -324,19 +354,64 @@ public final class LogStream {
         inFlightCount++;
         double estimatedCost = lastPageCost;
         pacer.chargeCost(estimatedCost);
-        queries.sendQuery(source, transfer.slice.createQuery().setPageQuery(query), reply -> {
-            if (reply == null) {
-                window = Math.max(MIN_WINDOW, window / 2);
-                transfer.sourceIndex++;
-                finishPage(transfer, ++transfer.timeoutCount < MAX_TIMEOUT_COUNT ? cursor : null);
-            } else {
+        if (mayRetainKnownEntries(transfer.slice)) {
+            int endShard = transfer.slice.endShard();
+            runtime.queryStore(
+                    snapshot -> new LogPageReader(snapshot, topology.getSite()).addKnownPositions(query, endShard),
+                    knownQuery -> {
+                        pacer.chargeCost(KNOWN_GROUP_COST
+                                * knownQuery.getKnownPositions().getGroupIdsCount());
+                        sendQuery(transfer, source, knownQuery, estimatedCost);
+                    });
+        } else {
+            sendQuery(transfer, source, query, estimatedCost);
+        }
+    }
+
+    /** Returns whether the sources may retain entries for another site, which this node then has and retains too. */
+    private boolean mayRetainKnownEntries(ShardSlice slice) {
+        VoterSet voters = slice.voters();
+        int laterShardCount = topology.getShardMap().getShardsCount() - slice.endShard();
+        int caughtUpSites = voters.selectSites(peer -> !peer.isSuspected()
+                && peer.isResponsive()
+                && !peer.getLastHeartbeat().getIsDiskFull()
+                && peer.getLastHeartbeat().getStandbyShardCount() <= laterShardCount);
+        return mayRetainEntries
+                && runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)
+                && (SiteSets.countSites(caughtUpSites) < voters.getSiteCount()
+                        || voters.getRecord().getBackfillsCount() > 0);
+    }
+
+    private void sendQuery(Transfer transfer, Peer source, LogPageQuery.Builder query, double estimatedCost) {
+        LogCursor cursor = query.getCursor();
+        BooleanSupplier isAwaited = () -> !transfer.hasPage && Objects.equals(cursor, transfer.cursor);
+        Consumer<CatchUpMessage> onPage = reply -> {
+            if (isAwaited.getAsBoolean()) {
+                transfer.hasPage = true;
+                waitingTransfers.remove(transfer);
+                inFlightCount++;
                 runtime.environment()
                         .workers()
                         .submitJob(
                                 () -> decodePage(reply.getPage()),
                                 page -> applyPage(transfer, source, page, estimatedCost));
             }
-        });
+        };
+        queries.sendQuery(
+                source,
+                transfer.slice.createQuery().setPageQuery(query),
+                runtime.intervals().leaseNanos() << transfer.timeoutCount,
+                reply -> {
+                    inFlightCount--;
+                    if (reply != null) {
+                        onPage.accept(reply);
+                    } else if (isAwaited.getAsBoolean()) {
+                        window = Math.max(MIN_WINDOW, window / 2);
+                        transfer.sourceIndex++;
+                        moveCursor(transfer, ++transfer.timeoutCount < MAX_TIMEOUT_COUNT ? cursor : null);
+                    }
+                },
+                onPage);
     }
 
     /** Avoids the peers that are catching up themselves, then those that leaders have skipped, and then the successor, which has the most live traffic. */
@@ -387,6 +462,11 @@ public final class LogStream {
 
     private void finishPage(Transfer transfer, @Nullable LogCursor nextCursor) {
         inFlightCount--;
+        transfer.hasPage = false;
+        moveCursor(transfer, nextCursor);
+    }
+
+    private void moveCursor(Transfer transfer, @Nullable LogCursor nextCursor) {
         if (transfer.cursor != null) {
             transfer.cursor = nextCursor;
             if (nextCursor != null) {

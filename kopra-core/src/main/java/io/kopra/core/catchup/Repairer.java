@@ -86,6 +86,9 @@ public final class Repairer {
                     .setIsBackground(isBackground)
                     .setDeclinedSites(declinedSites | SiteSets.of(localVoter.getSite()));
             learner.sendFetch(replica, site, fetch);
+        } else if (site == LeaderChoice.NO_SITE && declinedSites != 0) {
+            // Each site with rows has passed the fetch on, to a site that turned out to have none.
+            requestElection(replica, 0);
         }
     }
 
@@ -254,6 +257,12 @@ public final class Repairer {
             }
             replicaLog.logMarkIfBehind(replica, fetch.getUnresolved());
             startRepair(replica, fetch.getIsBackground(), fetch.getDeclinedSites(), fetch.getUnresolved());
+        } else if (fetch.getDeclinedSites() != 0
+                && fetch.getCommitPosition() > replica.getCommitPosition()
+                && !runtime.isDiskFull()) {
+            // The sender asks for a leader, for queued messages in entries that this replica lacks. It repeats its
+            // request.
+            learner.fetchEntries(replica, site);
         }
     }
 }

@@ -139,18 +139,20 @@ public final class ChangeLog {
      * Returns the sites that a follower leaves to the leader's list, unless they are readers: the full sites, if each is
      * needed for the entry to become stable. Should the leader fail, this node retains the entry until they have applied
      * it, and its queries about that mark the group there. The leader leaves such a site to an earlier change of its
-     * own, if the site is sure to mark that one.
+     * own, if the site is sure to mark that one. So does every voter if the entry can become stable without that site.
      */
     private int findDelegatedSites(Replica replica, Ballot ballot, boolean hasEntries) {
         int rowSites = Placements.getRowSites(replica.getLatestPlacement());
-        if (SiteSets.countSites(rowSites) > topology.getMajority()) {
-            return 0;
-        }
-        if (ballot.getSite() != topology.getSite()) {
+        boolean isFollower = ballot.getSite() != topology.getSite();
+        if (isFollower && SiteSets.countSites(rowSites) <= topology.getMajority()) {
             return rowSites;
         }
         // An accept without entries ends at a position that the site may have, and so would not be marked.
-        return hasEntries ? listedGroups.addGroup(replica, rowSites) : 0;
+        // The leader may notice a disconnection later than a follower, and send its entries until then.
+        return hasEntries
+                ? listedGroups.addGroup(
+                        replica, rowSites, isFollower ? 2 * runtime.intervals().leaseNanos() : 0)
+                : 0;
     }
 
     /** Lists the log of a replica that this node has copied, to all but {@code heldSites}. A crash may lose that. */

@@ -159,7 +159,9 @@ public final class LeaseGrantor {
                 .setReaderCursor(changeLog.getLastSequence())
                 .setSubstitutedSites(request.getSubstitutedSites());
         // A holder that can send but not receive would otherwise hold up commits with grants that it cannot use.
+        // So would one whose round trip exceeds the suspicion time.
         if (request.getAcknowledgedReplyId() >= holder.lastGrantingReplyId
+                && !peer.isSilent()
                 && !request.getDeclinesGrant()
                 && !topology.getGenerationGate().blocksLeases()
                 && peerRecords.hasFencedEarlierIncarnations(peer.getMemberId(), reply.getHolderIncarnation())) {

@@ -44,6 +44,9 @@ public final class LeaseHolder {
     /** The limit for the pages that follow an outage, once half of the peers grant and no read depends on the rest. */
     private static final int MAX_SPARE_CHANGES_PER_STEP = 64;
 
+    /** A grant is renewed at least so often during its duration, although this node's ticks follow its own lease. */
+    private static final int MIN_RENEWALS_PER_GRANT = 4;
+
     private static final class Grantor {
         /** The duration of the latest grant, or 0. */
         long grantNanos;
@@ -359,9 +362,23 @@ public final class LeaseHolder {
             grantor.terms = reply.getTerms();
             grantor.substitutedSites = reply.getSubstitutedSites();
             grantor.backlogSequence = reply.getSuccessorBacklogSequence();
+            scheduleRenewalIfShort(peer, grantor);
         }
         if (reply.getHasMore()) {
             requestLease(peer);
+        }
+    }
+
+    /** An idle node requests its leases in every second tick. That is too rare for a grantor with a shorter lease duration. */
+    private void scheduleRenewalIfShort(Peer peer, Grantor grantor) {
+        long delayNanos = grantor.grantNanos / MIN_RENEWALS_PER_GRANT;
+        if (delayNanos < 2 * runtime.intervals().getTickNanos()) {
+            long requestedNanos = grantor.requestedNanos;
+            runtime.timers().scheduleAfter(delayNanos, () -> {
+                if (grantor.requestedNanos == requestedNanos && peer.equals(topology.findPeer(peer.getMemberId()))) {
+                    requestLease(peer);
+                }
+            });
         }
     }
 

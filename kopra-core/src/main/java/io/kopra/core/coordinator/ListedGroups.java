@@ -32,14 +32,20 @@ final class ListedGroups {
         this.localVoter = localVoter;
     }
 
-    /** Records that a new entry of the group is listed to {@code sites}. Returns those that have had an earlier one. */
-    int addGroup(Replica replica, int sites) {
+    /**
+     * Records that a new entry of the group is listed to those of {@code sites} that have sent no frame for {@code minSilenceNanos}.
+     * Returns those that have had an earlier one.
+     */
+    int addGroup(Replica replica, int sites, long minSilenceNanos) {
         VoterSet voters = localVoter.findVoters(replica);
         int repeatedSites = 0;
         for (int rest = sites; voters != null && rest != 0; rest &= rest - 1) {
             int site = Integer.numberOfTrailingZeros(rest);
             Peer peer = voters.findPeer(site);
-            if (peer != null && peer.isDisconnected() && !addFingerprint(computeFingerprint(peer, replica))) {
+            if (peer != null
+                    && peer.isDisconnected()
+                    && runtime.getNowNanos() - peer.getLastFrameNanos() >= minSilenceNanos
+                    && !addFingerprint(computeFingerprint(peer, replica))) {
                 repeatedSites |= SiteSets.of(site);
             }
         }

@@ -1,5 +1,6 @@
 package io.kopra.core.coordinator;
 
+import io.kopra.api.proto.Backfill;
 import io.kopra.core.cluster.LoadMonitor;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
@@ -133,13 +134,16 @@ public final class Successors {
         return sites;
     }
 
-    /** Returns the available storage sites that have caught up in {@code run}, and have free disk space. */
+    /** Returns the available storage sites that have caught up in {@code run}, and have its rows and free disk space. */
     private int findReadySites(ShardRun run) {
         VoterSet voters = run.voters();
         int sites = findAvailableSites(voters)
                 & topology.getStorageSites()
                 & voters.selectSites(peer -> !peer.getLastHeartbeat().getIsDiskFull())
                 & ~voters.getStandbySites(run.firstShard());
+        for (Backfill backfill : voters.getRecord().getBackfillsList()) {
+            sites = SiteSets.remove(sites, backfill.getSite());
+        }
         return runtime.isDiskFull() ? SiteSets.remove(sites, topology.getSite()) : sites;
     }
 

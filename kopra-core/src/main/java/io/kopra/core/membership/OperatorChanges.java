@@ -151,11 +151,31 @@ final class OperatorChanges {
                     "Node %s is already a member. A node that starts with an empty data directory rejoins by itself",
                     node.getNodeName());
         }
+        requireNoOtherReceiver(member);
         requireMajorityWithout(member);
         editor.addMember(TargetShards.setShards(createInvitation(node), TargetShards.getShards(member)));
         editor.setLifecycle(
                 TargetShards.setShards(member.toBuilder(), new BitSet()),
                 new MemberLifecycle.Leaving(member.getKeepsRecoveredData()));
+    }
+
+    /** A replacement gets only the target shards of {@code member}, which a retiring member has already passed on. */
+    private void requireNoOtherReceiver(Member member) {
+        if (MapPlanner.isOwner(member)) {
+            return;
+        }
+        Member receiver = ShardRecords.findMember(
+                shardMap,
+                other -> other.getSite() == member.getSite()
+                        && other.getMemberId() != member.getMemberId()
+                        && TargetShards.getShards(other).stream()
+                                .anyMatch(index -> ShardRecords.getSourceId(shardMap.getShards(index), member.getSite())
+                                        == member.getMemberId()));
+        if (receiver != null) {
+            throw createRefusal(
+                    "The shards of %s are already moving to %s. If that node has failed, replace it instead",
+                    member.getNodeName(), receiver.getNodeName());
+        }
     }
 
     private void setAddress(Member node) {

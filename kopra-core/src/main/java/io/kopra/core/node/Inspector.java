@@ -53,6 +53,7 @@ final class Inspector {
     }
 
     void fillStatus(NodeStatus.Builder status) {
+        long wallMillis = runtime.environment().clock().getWallMillis();
         status.setSiteName(topology.getSiteName(topology.getSite()))
                 .setMemberId(topology.getMemberId())
                 .setIncarnation(localVoter.incarnation())
@@ -64,10 +65,11 @@ final class Inspector {
                 .setStandbyShardCount(roles.standby.getShardCount())
                 .setShedShardCount(roles.shedding.countShedShards())
                 .addAllSuccessions(roles.takeovers.listOwnSuccessions())
-                .setOutboxGroupCount(roles.outboxes.getSenderCount())
+                .setOutboxGroupCount(roles.outboxes.getSenderCount() + roles.waitingOutboxes.getGroupCount())
                 .setOldestDueTimerAgeMillis(roles.timerScheduler.computeOverdueMillis())
-                .setOldestMessageAgeMillis(roles.outboxes.computeOldestMessageAgeMillis(
-                        runtime.environment().clock().getWallMillis()))
+                .setOldestMessageAgeMillis(Math.max(
+                        roles.outboxes.computeOldestMessageAgeMillis(wallMillis),
+                        roles.waitingOutboxes.computeOldestMessageAgeMillis(wallMillis)))
                 .addAllDivergences(roles.scrubber.getDivergences())
                 .addAllUnscrubbedGroupIds(roles.scrubber.listSkippedGroupIds())
                 .setIsWalStalled(batches.isWalStalled())

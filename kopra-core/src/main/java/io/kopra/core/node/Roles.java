@@ -14,6 +14,7 @@ import io.kopra.core.catchup.LogStreamSource;
 import io.kopra.core.catchup.OverdueCheck;
 import io.kopra.core.catchup.RepairPacer;
 import io.kopra.core.catchup.Repairer;
+import io.kopra.core.catchup.WaitingOutboxes;
 import io.kopra.core.clock.ClusterClocks;
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.LoadMonitor;
@@ -127,6 +128,7 @@ final class Roles {
     final DeadLetterCounts deadLetters;
     final ErasureSweeper erasureSweeper;
     final OutboxDispatcher outboxes;
+    final WaitingOutboxes waitingOutboxes;
     final TimerScheduler timerScheduler;
 
     private final BeforeImageCollector beforeImageCollector;
@@ -316,6 +318,12 @@ final class Roles {
         streamSource = new LogStreamSource(runtime, topology, messenger, replicas, entryRetirer);
         LogPageApplier pageApplier =
                 new LogPageApplier(runtime, localVoter, batches, replicas, replicaLog, entryRetirer, catchUpQueries);
+        outboxes = new OutboxDispatcher(
+                new NodeOutboxHost(runtime, localVoter, replicas, this::submitCall),
+                runtime.getAccount(MemoryUse.DELIVERIES),
+                OutboxDispatcher.DEFAULT_MAX_STREAM_COUNT);
+        waitingOutboxes =
+                new WaitingOutboxes(replicas, outboxes::isDelivering, OutboxDispatcher::readOldestEnqueuedMillis);
         backgroundRepair = new BackgroundRepair(
                 runtime,
                 topology,
@@ -330,6 +338,7 @@ final class Roles {
                 new LogStream(runtime, localVoter, standby, loadMonitor, pacer, catchUpQueries, pageApplier),
                 rowFetcher,
                 backlog,
+                waitingOutboxes,
                 Map.of(
                         WorkKind.RETAINED,
                         this::queryApplied,
@@ -339,10 +348,6 @@ final class Roles {
                         promotion::reclaimLeadership));
         reads = new ReadService(
                 runtime, topology, localVoter, replicas, currentReads, leaderChoice, forwarder, repairer, promotion);
-        outboxes = new OutboxDispatcher(
-                new NodeOutboxHost(runtime, localVoter, replicas, this::submitCall),
-                runtime.getAccount(MemoryUse.DELIVERIES),
-                OutboxDispatcher.DEFAULT_MAX_STREAM_COUNT);
         timerScheduler = new TimerScheduler(runtime, localVoter, replicas, leaderChoice, clocks, this::submitCall);
         recovered.dirtyReplicas().forEach(timerScheduler::handleChangedReplica);
         writes = new WritePipeline(

@@ -128,8 +128,8 @@ public final class Router {
         Placement placement = replica.getPlacement();
         int standbySites = voters.getStandbySites(replica.getShard());
         int caughtUpSites = Placements.getRowSites(placement) & voters.getLiveSites() & ~standbySites;
-        boolean prefersOtherSite = SiteSets.contains(standbySites, topology.getSite())
-                && (caughtUpSites & ~call.getOrigin().declinedSites()) != 0;
+        boolean prefersOtherSite =
+                SiteSets.contains(standbySites, topology.getSite()) && (caughtUpSites & ~call.getDeclinedSites()) != 0;
         // A demoted site ends its watches with an error later, so it is the last choice.
         boolean shouldServe = Placements.isRowSite(placement, topology.getSite())
                 ? !prefersOtherSite
@@ -140,8 +140,7 @@ public final class Router {
         }
         // This choice falls back on the demoted sites, which may have the only rows.
         int site = replica.isChangingRowSites() && !replica.hasRows()
-                ? leaderChoice.chooseLeaderSite(
-                        replica, voters, call.getOrigin().declinedSites())
+                ? leaderChoice.chooseLeaderSite(replica, voters, call.getDeclinedSites())
                 : LeaderChoice.NO_SITE;
         if (!voters.hasLiveMajority()) {
             CallTable.failWithoutMajority(call, voters);
@@ -166,8 +165,7 @@ public final class Router {
             CallTable.failWithoutMajority(call, voters);
             return;
         }
-        int site =
-                leaderChoice.chooseLeaderSite(replica, voters, call.getOrigin().declinedSites());
+        int site = leaderChoice.chooseLeaderSite(replica, voters, call.getDeclinedSites());
         if (site == topology.getSite() || leaderChoice.canTakeBack(replica, voters)) {
             if (voters.mayLackProcedures() && callsMissingProcedure(call.getCall())) {
                 call.sendError(ErrorCode.UNAVAILABLE, "The only site that can lead the group now lacks the procedure");
@@ -185,7 +183,7 @@ public final class Router {
             }
         } else if (site == LeaderChoice.NO_SITE) {
             repairer.markLaggingReplicas(replica);
-            call.sendError(ErrorCode.UNAVAILABLE, "No reachable site can lead the group");
+            call.handBack(ErrorCode.UNAVAILABLE, "No reachable site can lead the group");
         } else {
             if (replica.getMark() != null && replica.hasRows() && !runtime.isDiskFull()) {
                 repairer.repairEarly(replica);

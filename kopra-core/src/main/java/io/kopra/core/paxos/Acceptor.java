@@ -183,7 +183,10 @@ public final class Acceptor {
     private void skipStableEntries(Replica replica, Accept accept) {
         long position = accept.firstPosition() - 1;
         GroupState stableState = accept.stableState();
-        if (stableState != null && !replica.hasRows() && position > replica.getLastPosition()) {
+        if (stableState != null
+                && !replica.hasRows()
+                && position > replica.getLastPosition()
+                && replica.findRowSourceSite(localVoter.getVoters(replica).getWritableSites(false)) < 0) {
             runtime.countEvent(EventCounts.Event.SKIPS);
             replicaLog.logRecord(
                     replica,

@@ -289,6 +289,11 @@ public final class Learner {
             fetchFromRowSites(replica, voters, site, learn);
             return;
         }
+        int sourceSite = replica.findRowSourceSite(voters.getWritableSites(false));
+        if (sourceSite >= 0 && sourceSite != site && learn.getFirstPosition() - 1 > replica.getCommitPosition()) {
+            sendFetch(replica, sourceSite, Fetch.newBuilder().setIsBackground(learn.getIsBackground()));
+            return;
+        }
         if (!runtime.isDiskFull()) {
             applyLearn(replica, site, learn);
             return;

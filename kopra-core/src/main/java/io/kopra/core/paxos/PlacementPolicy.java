@@ -55,11 +55,10 @@ public final class PlacementPolicy {
         getLastLocalReadNanos(replica)[site] = runtime.getNowNanos();
     }
 
-    /** Returns the placement of a new group. Its home is {@code homeSiteName} if that is a live storage site, and otherwise this site. */
+    /** Returns the placement of a new group. Its home is {@code homeSiteName} if that is a storage site, and otherwise this site. */
     public Placement chooseFirstPlacement(Replica replica, VoterSet voters, String homeSiteName) {
         int homeSite = !homeSiteName.isEmpty()
-                        && topology.listSiteNames(topology.getStorageSites() & voters.getLiveSites())
-                                .contains(homeSiteName)
+                        && topology.listSiteNames(topology.getStorageSites()).contains(homeSiteName)
                 ? findStorageSite(homeSiteName)
                 : topology.getSite();
         return createPlacement(replica, voters, homeSite, chooseFullSites(replica, voters, homeSite));
@@ -147,19 +146,25 @@ public final class PlacementPolicy {
         if ((placement.getFullSites() & ~liveSites) == 0) {
             return promotedSites != 0
                             && (placement.getFullSites() & ~voters.getWritableSites(false)) == 0
-                            && hasCaughtUp(replica, placement.getFullSites())
+                            && (placement.getFullSites() & voters.getStandbySites(replica.getShard())) == 0
+                            && !isKnownToLag(replica, placement.getFullSites())
                     ? 0
                     : promotedSites;
         }
-        long cutoffNanos = runtime.getNowNanos()
-                - runtime.settings().timing().promotionDelay().toNanos();
-        int recentSites = voters.selectMemberSites(peer -> peer.getLastUnsuspectedNanos() > cutoffNanos);
+        int recentSites = findRecentSites(runtime, voters);
         int rowSites = Placements.getRowSites(placement);
         int candidates = liveSites & topology.getStorageSites() & ~rowSites;
         if (SiteSets.countSites(rowSites & recentSites) < voters.getMajority() && candidates != 0) {
             promotedSites |= SiteSets.of(voters.findNearestSite(topology.getSite(), candidates));
         }
         return promotedSites;
+    }
+
+    /** Returns the sites that have been live within the promotion delay. */
+    static int findRecentSites(NodeRuntime runtime, VoterSet voters) {
+        long cutoffNanos = runtime.getNowNanos()
+                - runtime.settings().timing().promotionDelay().toNanos();
+        return voters.selectMemberSites(peer -> peer.getLastUnsuspectedNanos() > cutoffNanos);
     }
 
     /** Returns the witnesses that complete a majority of row sites with free disk space, or 0 if there are too few. */
@@ -175,12 +180,16 @@ public final class PlacementPolicy {
         return chosenSites;
     }
 
-    private static boolean hasCaughtUp(Replica replica, int sites) {
+    /**
+     * A rarely written group has no reports on the heap, and is demoted without them. That is safe, because a demoted site keeps
+     * its rows until the change is stable.
+     */
+    private static boolean isKnownToLag(Replica replica, int sites) {
         long[] appliedPositions = replica.getActivity().appliedPositions;
         return appliedPositions != null
                 && IntStream.range(0, appliedPositions.length)
-                        .allMatch(site -> !SiteSets.contains(sites, site)
-                                || appliedPositions[site] >= Math.max(1, replica.getStablePosition()));
+                        .anyMatch(site -> SiteSets.contains(sites, site)
+                                && appliedPositions[site] < Math.max(1, replica.getStablePosition()));
     }
 
     /** Returns the full sites other than the home, so that load can choose among them with no change to the group. */

@@ -148,15 +148,37 @@ public final class Retention {
         return replica.hasRows() && Placements.isRowSite(replica.getPlacement(), localVoter.getSite());
     }
 
-    /** Like {@link #queryApplied(Replica)}, unless the full replicas at {@code readySites} are too few to decide. */
+    /**
+     * Like {@link #queryApplied(Replica)}, if the full replicas at {@code readySites} are enough to decide. Otherwise it asks only
+     * if the leader is down, since only the leader may have listed the entries to a site that lacks them.
+     */
     public void queryAppliedIfDecidable(Replica replica, VoterSet voters, int readySites) {
-        if (SiteSets.countSites(readySites & Placements.getRowSites(replica.getPlacement())) >= voters.getMajority()) {
+        int readyRowSites = readySites & Placements.getRowSites(replica.getPlacement());
+        if (SiteSets.countSites(readyRowSites) >= voters.getMajority()) {
             queryApplied(replica);
-        } else if ((readySites & replica.getState().getAbsentSites() & Placements.getRowSites(replica.getPlacement()))
-                != 0) {
+            return;
+        }
+        if (!SiteSets.contains(
+                voters.getLiveSites(), replica.getPromisedBallot().getSite())) {
+            int unconfirmedSites = findUnconfirmedSites(replica, voters, readyRowSites);
+            if (unconfirmedSites != 0) {
+                queryApplied(replica, unconfirmedSites);
+            }
+        }
+        if ((readyRowSites & replica.getState().getAbsentSites()) != 0) {
             // One full site has returned and another has failed, as when a rolled-back voter sets its data aside.
             replicaLog.reportForkSuspicion(replica);
         }
+    }
+
+    /** Returns the peers among {@code sites} that have not reported the commit position as applied. */
+    private int findUnconfirmedSites(Replica replica, VoterSet voters, int sites) {
+        long[] positions = getAppliedPositions(replica, voters);
+        int unconfirmedSites = 0;
+        for (int site = 0; site < positions.length; site++) {
+            unconfirmedSites |= positions[site] < replica.getCommitPosition() ? SiteSets.of(site) : 0;
+        }
+        return SiteSets.remove(sites & unconfirmedSites, localVoter.getSite());
     }
 
     /** Asks the full replicas how far they have applied, if this replica retains committed entries. */
@@ -211,13 +233,19 @@ public final class Retention {
         Placement placement = replica.getPlacement();
         long majorityPosition = Quorums.selectMajorityValue(positions);
         long lowestPosition = majorityPosition;
+        int awaitedSites = Placements.getRowSites(placement);
+        if (placement.getPromotedSites() != 0) {
+            // The promotion releases only the entries of the sites that it stands in for.
+            awaitedSites &= PlacementPolicy.findRecentSites(runtime, voters)
+                    & voters.selectMemberSites(peer -> !peer.getLastHeartbeat().getIsDiskFull())
+                    & ~(runtime.isDiskFull() ? SiteSets.of(localVoter.getSite()) : 0);
+        }
         for (int site = 0; site < positions.length; site++) {
-            if (Placements.isRowSite(placement, site)) {
+            if (SiteSets.contains(awaitedSites, site)) {
                 lowestPosition = Math.min(lowestPosition, Math.max(positions[site], replica.getStablePosition()));
             }
         }
-        boolean waitsForAll = placement.getPromotedSites() == 0
-                && (majorityPosition - lowestPosition <= MAX_LAGGING_ENTRIES
+        boolean waitsForAll = (majorityPosition - lowestPosition <= MAX_LAGGING_ENTRIES
                         || runtime.getNowNanos() < replica.getActivity().cutoverEndNanos)
                 && (lowestPosition == majorityPosition
                         || runtime.getNowNanos() >= replica.getActivity().bypassEndNanos);

@@ -43,6 +43,12 @@ final class WitnessSkipping {
         }
         int rowSites = Placements.getRowSites(state.getPlacement());
         int witnesses = (SiteSets.of(voters.getSiteCount()) - 1) & ~rowSites;
+        // A disconnected witness gets no message anyway, and every voter would list each entry to it.
+        return (witnesses & ~voters.selectMemberSites(peer -> !peer.isDisconnected()))
+                | chooseUnneededSites(replica, voters, rowSites, witnesses);
+    }
+
+    private int chooseUnneededSites(Replica replica, VoterSet voters, int rowSites, int witnesses) {
         int readySites = voters.getWritableSites(runtime.isDiskFull())
                 & voters.getResponsiveSites()
                 & ~voters.getStandbyPeerSites(replica.getShard());

@@ -1,6 +1,7 @@
 package io.kopra.core.queue;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.RowReader;
 import io.kopra.core.environment.MemoryAccount;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
@@ -68,6 +69,15 @@ public final class OutboxDispatcher {
     public Call attachReceipts(Call call) {
         Sender sender = senders.get(call.getRequest().getGroupId());
         return sender == null ? call : sender.attachReceipts(call);
+    }
+
+    public boolean isDelivering(String groupId) {
+        return senders.containsKey(groupId);
+    }
+
+    /** Returns when the first message of the outbox was enqueued, or {@link Long#MAX_VALUE} if there is none. Blocks. */
+    public static long readOldestEnqueuedMillis(RowReader allRowSpaces) {
+        return new OutboxReader(allRowSpaces, false).readOldestEnqueuedMillis();
     }
 
     /** Returns the number of groups whose outbox is being delivered. */

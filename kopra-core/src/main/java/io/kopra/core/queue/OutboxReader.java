@@ -86,6 +86,15 @@ final class OutboxReader {
         return new Listing(envelopes, isComplete ? end : envelopes.getLast().sequence());
     }
 
+    long readOldestEnqueuedMillis() {
+        QueryResult page = messageRows.scanRows(Scan.newBuilder().setLimit(1).build());
+        return page.getRowsCount() == 0
+                ? Long.MAX_VALUE
+                : StoredMessages.parseMessage(
+                                EncodedOutboxMessage.parser(), page.getRows(0).getValue())
+                        .getEnqueuedMillis();
+    }
+
     /** Returns a page for each of the first requests: at least one, and fewer than all after the byte limit. */
     List<PayloadPage> readPayloads(List<PayloadRequest> requests) {
         List<PayloadPage> pages = new ArrayList<>();

@@ -94,12 +94,7 @@ public final class ReadService {
             executeRead(replica, call);
         } else if (consistency == Consistency.SNAPSHOT && replica.isChangingRowSites()) {
             // This choice falls back on the demoted sites.
-            forwardRead(
-                    replica,
-                    voters,
-                    call,
-                    leaderChoice.chooseLeaderSite(
-                            replica, voters, call.getOrigin().declinedSites()));
+            forwardRead(replica, voters, call, leaderChoice.chooseLeaderSite(replica, voters, call.getDeclinedSites()));
         } else if (consistency == Consistency.SNAPSHOT) {
             forwarder.forwardToFullSite(call, voters, replica.getPlacement());
         } else if (!call.tryAwaitGeneration()) {
@@ -122,7 +117,7 @@ public final class ReadService {
             if (mark != null && replica.hasRows()) {
                 repairer.repairEarly(replica);
             }
-            int declinedSites = call.getOrigin().declinedSites();
+            int declinedSites = call.getDeclinedSites();
             int site = leaderChoice.chooseLeaderSite(replica, voters, declinedSites);
             promotion.promoteIfUseful(replica, voters, site);
             int responsiveSites = voters.getResponsiveSites();
@@ -142,7 +137,7 @@ public final class ReadService {
     private void forwardRead(Replica replica, VoterSet voters, PendingCall call, int site) {
         if (site == LeaderChoice.NO_SITE) {
             repairer.markLaggingReplicas(replica);
-            call.sendError(ErrorCode.UNAVAILABLE, "No full replica of the group is reachable");
+            call.handBack(ErrorCode.UNAVAILABLE, "No full replica of the group is reachable");
         } else {
             forwarder.forwardToSite(call, voters, site);
         }

@@ -12,6 +12,7 @@ import io.kopra.core.model.HistoryPoints;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Effects;
@@ -76,7 +77,9 @@ public final class Replica {
     boolean hasRejectedRows;
     boolean isBackfilling;
     private boolean isFetchingRows;
+    private int rowSourceSite = -1;
     private long withheldStablePosition;
+    private int trimHoldCount;
 
     /** The replica has needed rows since it last dropped or installed any, so the store may have chunks of a snapshot. */
     private boolean mayHavePartialRows;
@@ -322,8 +325,29 @@ public final class Replica {
         return isFetchingRows;
     }
 
-    public void startFetchingRows() {
+    /** {@code sourceSite} is -1 if the source is no voter. */
+    public void startFetchingRows(int sourceSite) {
         isFetchingRows = true;
+        rowSourceSite = sourceSite;
+    }
+
+    /**
+     * Returns the site of the voter whose rows are in transit, if it is among {@code liveSites}, and otherwise -1. It retains the
+     * entries that follow them, whereas a skip would make the copied rows useless.
+     */
+    public int findRowSourceSite(int liveSites) {
+        return isFetchingRows && rowSourceSite >= 0 && SiteSets.contains(liveSites, rowSourceSite) ? rowSourceSite : -1;
+    }
+
+    /** Pins this replica and retains its entries for the receiver of its rows, until the matching {@link #removeTrimHold}. */
+    public void addTrimHold() {
+        trimHoldCount++;
+        pinCount++;
+    }
+
+    public void removeTrimHold() {
+        trimHoldCount--;
+        pinCount--;
     }
 
     /** Returns the highest stable position that {@link #limitTrimming} has withheld, or 0. */
@@ -337,7 +361,7 @@ public final class Replica {
     /** Returns the stable position to log if {@code position} is stable. Rows that are in transit need the retained entries. */
     public long limitTrimming(long position) {
         if (!isFetchingRows) {
-            return position;
+            return trimHoldCount == 0 ? position : stablePosition;
         }
         withheldStablePosition = Math.max(withheldStablePosition, Math.min(position, commitPosition));
         return stablePosition;

@@ -213,7 +213,7 @@ public final class CallTable {
     }
 
     public static void failWithoutMajority(PendingCall call, VoterSet voters) {
-        call.sendError(
+        call.handBack(
                 ErrorCode.NO_MAJORITY,
                 "No majority of the group's %d voters: %d reachable, %d of them usable"
                         .formatted(

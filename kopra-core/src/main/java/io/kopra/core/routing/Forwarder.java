@@ -1,7 +1,9 @@
 package io.kopra.core.routing;
 
 import com.google.common.base.Equivalence;
+import io.kopra.api.Limits;
 import io.kopra.api.proto.Change;
+import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.OverloadScope;
@@ -15,6 +17,7 @@ import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.ForwardedCall;
@@ -31,7 +34,7 @@ import java.util.TreeMap;
 
 /**
  * Passes calls to other nodes. A write is passed on once: if no response comes, its outcome is unknown, and only the
- * client sends it again, flagged. A read is routed again.
+ * client sends it again, flagged. A read is routed again, and so is any call that its receiver hands back.
  */
 public final class Forwarder {
     /** The slowest transfer that a forward's timeout allows for: 1 MB/s. */
@@ -77,19 +80,18 @@ public final class Forwarder {
 
     /** Passes {@code call} to the voter of {@code site}, which will not pass it back here. */
     public void forwardToSite(PendingCall call, VoterSet voters, int site) {
-        forwardCall(call, voters.getMemberId(site), call.getOrigin().declinedSites() | SiteSets.of(topology.getSite()));
+        forwardCall(call, voters.getMemberId(site), call.getDeclinedSites() | SiteSets.of(topology.getSite()));
     }
 
     /** Passes {@code call} to the nearest other site that holds rows in {@code placement}. */
     public void forwardToFullSite(PendingCall call, VoterSet voters, Placement placement) {
-        int sites = SiteSets.remove(
-                Placements.getRowSites(placement) & ~call.getOrigin().declinedSites(), topology.getSite());
+        int sites = SiteSets.remove(Placements.getRowSites(placement) & ~call.getDeclinedSites(), topology.getSite());
         int liveSites = sites & voters.getLiveSites();
         int otherSites = liveSites == 0 ? sites & voters.getReadableSites() : liveSites;
         int caughtUpSites = otherSites & ~voters.getStandbySites(call.getShard());
         int site = voters.findFastestSite(caughtUpSites == 0 ? otherSites : caughtUpSites);
         if (site < 0) {
-            call.sendError(ErrorCode.UNAVAILABLE, "No full replica of the group is reachable");
+            call.handBack(ErrorCode.UNAVAILABLE, "No full replica of the group is reachable");
         } else {
             forwardToSite(call, voters, site);
         }
@@ -102,13 +104,20 @@ public final class Forwarder {
         for (int offset = 0; offset < siteCount; offset++) {
             int site = (topology.getSite() + offset) % siteCount;
             int memberId = shard.getMemberIds(site);
-            if (!SiteSets.contains(shard.getJoiningSites() | call.getOrigin().declinedSites(), site)
-                    && isResponsive(memberId)) {
-                forwardCall(call, memberId, call.getOrigin().declinedSites());
+            if (!SiteSets.contains(shard.getJoiningSites() | call.getDeclinedSites(), site)
+                    && isResponsive(memberId)
+                    && (!call.isHandedBack() || mayReachSite(site))) {
+                forwardCall(call, memberId, call.getDeclinedSites());
                 return;
             }
         }
-        call.sendError(ErrorCode.UNAVAILABLE, "No voter of shard %d is reachable".formatted(call.getShard()));
+        call.handBack(ErrorCode.UNAVAILABLE, "No voter of shard %d is reachable".formatted(call.getShard()));
+    }
+
+    /** If this node is cut off too, a forward would turn a write's prompt refusal into an unknown outcome. */
+    private boolean mayReachSite(int site) {
+        return topology.getPeers().isEmpty()
+                || topology.getPeers().stream().anyMatch(peer -> peer.getSite() == site && peer.isResponsive());
     }
 
     /** Passes a read that only {@code memberId} can serve, unless that member is known to be unreachable. */
@@ -116,7 +125,7 @@ public final class Forwarder {
         Peer peer = topology.findPeer(memberId);
         boolean isReachable = peer != null ? !peer.isSilent() : isResponsive(memberId);
         if (isReachable) {
-            forwardCall(call, memberId, call.getOrigin().declinedSites());
+            forwardCall(call, memberId, call.getDeclinedSites());
         }
         return isReachable;
     }
@@ -139,9 +148,18 @@ public final class Forwarder {
         long procedureNanos = call.getRequest().getCommit().hasProcedureCall()
                 ? 3 * runtime.settings().timing().procedureTimeout().toNanos()
                 : 0;
+        // A stale commit waits for as long as its last reservation took, and its next one ends by this timeout.
+        CommitRequest commit = call.getRequest().getCommit();
+        long reservationNanos = commit.getRequestsTurn()
+                ? 2
+                        * Math.min(
+                                Integer.toUnsignedLong(commit.getReservationMillis()),
+                                Limits.MAX_RESERVATION.toMillis())
+                        * 1_000_000
+                : 0;
         long maxNanos = call.getRequest().hasWatch()
                 ? WATCH_TIMEOUT_LEASES * leaseNanos
-                : Math.max(leaseNanos * 3 / 2, procedureNanos) + callBytes * NANOS_PER_BYTE;
+                : Math.max(leaseNanos * 3 / 2, procedureNanos) + reservationNanos + callBytes * NANOS_PER_BYTE;
         long timeoutNanos = Math.min(call.getOrigin().deadlineNanos() - nowNanos, maxNanos);
         // An idle watch is answered at its timeout, and that answer must arrive before this node's own.
         long marginNanos = call.getRequest().hasWatch() ? Math.min(timeoutNanos, leaseNanos) / 2 : 0;
@@ -189,7 +207,10 @@ public final class Forwarder {
                 forwarded.getDeclinedSites(),
                 deadlineNanos,
                 clocks.getForwardedEvidence(memberId, forwarded.getClockEvidence()),
-                new PendingCall.Sender(memberId, forwardId));
+                new PendingCall.Sender(
+                        memberId,
+                        forwardId,
+                        (response, unableSites) -> handBackCall(memberId, forwardId, response, unableSites)));
         if (!forwarded.hasCall()) {
             sendResponse(memberId, ForwardedResponse.newBuilder().setForwardId(forwardId));
             return;
@@ -203,6 +224,15 @@ public final class Forwarder {
                 sendResponse(memberId, reply);
             }
         });
+    }
+
+    private void handBackCall(int memberId, long forwardId, Response response, int unableSites) {
+        ForwardedResponse.Builder reply =
+                ForwardedResponse.newBuilder().setForwardId(forwardId).setResponse(response);
+        if (runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)) {
+            reply.setUnableSites(unableSites | SiteSets.of(topology.getSite()));
+        }
+        sendResponse(memberId, reply);
     }
 
     /** One commit answers every watch of its group, and their member gets a single copy of the change. */
@@ -296,15 +326,30 @@ public final class Forwarder {
             probeIdsByMemberId.values().remove(response.getForwardId());
             return;
         }
-        finishForward(response.getForwardId(), response.getResponse());
-        response.getOtherForwardIdsList().forEach(forwardId -> finishForward(forwardId, response.getResponse()));
+        finishForward(response.getForwardId(), response);
+        response.getOtherForwardIdsList().forEach(forwardId -> finishForward(forwardId, response));
     }
 
-    private void finishForward(long forwardId, Response response) {
+    private void finishForward(long forwardId, ForwardedResponse reply) {
         Forward forward = forwards.remove(forwardId);
-        if (forward != null) {
-            windows.recordResponse(forward.memberId(), forward.call().getCall(), response);
-            forward.call().sendResponse(addServingSite(forward, markOverloadAsRemote(response)));
+        if (forward == null) {
+            return;
+        }
+        Response response = reply.getResponse();
+        PendingCall call = forward.call();
+        windows.recordResponse(forward.memberId(), call.getCall(), response);
+        int unableSites = reply.getUnableSites();
+        Peer peer = topology.findPeer(forward.memberId());
+        if (peer != null
+                && call.getRequest().hasWatch()
+                && response.getError().getCode() == ErrorCode.POSITION_TOO_OLD) {
+            unableSites |= SiteSets.of(peer.getSite()); // Sites retain different amounts of log.
+        }
+        // Each routing excludes another site, which bounds their number.
+        if ((unableSites & ~call.getDeclinedSites()) != 0) {
+            call.routeAround(unableSites, response);
+        } else {
+            call.sendResponse(addServingSite(forward, markOverloadAsRemote(response)));
         }
     }
 

@@ -10,6 +10,7 @@ import io.kopra.core.proto.ClockEvidence;
 import io.kopra.core.runtime.IndexedSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A request that has been admitted and not yet answered. The first response wins; later ones are ignored. */
@@ -35,6 +36,11 @@ public final class PendingCall extends IndexedSet.Element {
     private int retryCount;
     private long transferNanos;
 
+    /** The sites that have handed this call back, and the error to respond with if no other site is left. */
+    private int unableSites;
+
+    private @Nullable Response refusal;
+
     /**
      * Where a call comes from.
      *
@@ -50,8 +56,12 @@ public final class PendingCall extends IndexedSet.Element {
             ClockEvidence clockEvidence,
             @Nullable Sender sender) {}
 
-    /** The node that has forwarded a call here, and its id for that forward. */
-    public record Sender(int memberId, long forwardId) {}
+    /**
+     * The node that has forwarded a call here, and its id for that forward.
+     *
+     * @param onHandBack receives the response of {@link #handBack}, and the sites that have handed the call back to this node
+     */
+    public record Sender(int memberId, long forwardId, ObjIntConsumer<Response> onHandBack) {}
 
     PendingCall(CallTable table, Call call, int shard, Origin origin, Consumer<Response> onResponse) {
         this.table = table;
@@ -88,6 +98,16 @@ public final class PendingCall extends IndexedSet.Element {
 
     public Origin getOrigin() {
         return origin;
+    }
+
+    /** Returns the sites that must not get this call: those that have passed it on, or handed it back. */
+    public int getDeclinedSites() {
+        return origin.declinedSites() | unableSites;
+    }
+
+    /** Returns whether another node has handed this call back. */
+    boolean isHandedBack() {
+        return refusal != null;
     }
 
     /** Returns the origin's deadline, plus the time that was allowed for the transfer of a large response. */
@@ -127,6 +147,10 @@ public final class PendingCall extends IndexedSet.Element {
     }
 
     public void sendResponse(Response response) {
+        finishCall(response, onResponse);
+    }
+
+    private void finishCall(Response response, Consumer<Response> receiver) {
         if (!isDone) {
             long nowNanos = table.getNowNanos();
             timer.countStay(nowNanos);
@@ -135,7 +159,7 @@ public final class PendingCall extends IndexedSet.Element {
                 table.getSlowRequests().recordCall(call, response, timer, nowNanos);
             }
             removeFromTable();
-            onResponse.accept(addRequestId(response, requestId));
+            receiver.accept(addRequestId(response, requestId));
         }
     }
 
@@ -161,6 +185,36 @@ public final class PendingCall extends IndexedSet.Element {
     /** Responds with an error. The code becomes {@code OUTCOME_UNKNOWN} if the write may still take effect. */
     public void sendError(ErrorCode code, String message) {
         sendResponse(createErrorResponse(mayTakeEffect ? ErrorCode.OUTCOME_UNKNOWN : code, message));
+    }
+
+    /**
+     * Like {@link #sendError}, if this node can neither serve the call nor pass it on. The node that has forwarded it then
+     * tries another site, or serves it itself.
+     */
+    public void handBack(ErrorCode code, String message) {
+        if (mayTakeEffect) {
+            sendError(code, message);
+            return;
+        }
+        Response response =
+                refusal == null || code == ErrorCode.NO_MAJORITY ? createErrorResponse(code, message) : refusal;
+        Sender sender = origin.sender();
+        finishCall(
+                response,
+                sender == null ? onResponse : error -> sender.onHandBack().accept(error, unableSites));
+    }
+
+    /** Routes the call again without {@code sites}, which have handed it back with {@code response}. It has had no effect. */
+    void routeAround(int sites, Response response) {
+        mayTakeEffect = false;
+        unableSites |= sites;
+        // A site that has answered with a temporary error may retain the changes.
+        if (refusal == null || refusal.getError().getCode() == ErrorCode.POSITION_TOO_OLD) {
+            refusal = response;
+        }
+        if (!isDone) {
+            table.routeCall(this);
+        }
     }
 
     /** Refuses a call that has had no effect, because this node cannot keep up. */

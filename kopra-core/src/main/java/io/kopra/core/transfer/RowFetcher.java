@@ -269,7 +269,7 @@ public final class RowFetcher {
             for (RowTransfer transfer : carried) {
                 transfer.phase = RowTransfer.Phase.STREAMING;
                 transfer.sourceId = sourceId;
-                transfer.replica.startFetchingRows();
+                transfer.replica.startFetchingRows(sources.findVoterSite(transfer.replica, sourceId));
                 unfinishedTransfers.put(transfer.replica.getGroupId(), transfer);
                 groups.add(PulledGroup.newBuilder()
                         .setGroupId(transfer.replica.getGroupId())

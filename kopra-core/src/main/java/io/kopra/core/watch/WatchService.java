@@ -233,7 +233,7 @@ public final class WatchService {
         return Placements.isAssigned(replica.getPlacement())
                 && !SiteSets.contains(rowSites, topology.getSite())
                 && !localVoter.isLeading(replica)
-                && (rowSites & call.getOrigin().declinedSites()) == 0;
+                && (rowSites & call.getDeclinedSites()) == 0;
     }
 
     /** Only a site with rows gets every entry. A demoted one does until the new full sites have the rows. */

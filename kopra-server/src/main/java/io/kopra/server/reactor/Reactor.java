@@ -401,7 +401,11 @@ public final class Reactor {
         eventCount += runQueue(getQueue(Priority.STORAGE), deadlineNanos);
         eventCount += runQueue(getQueue(Priority.LIVE), deadlineNanos);
         eventCount += runClientEvents(deadlineNanos);
-        eventCount += runQueue(getQueue(Priority.BULK), deadlineNanos);
+        // A saturated loop keeps a third of its time for catch-ups, since the outage that they end may be what
+        // saturates it.
+        long nowNanos = getNanos();
+        eventCount +=
+                runQueue(getQueue(Priority.BULK), Math.max(deadlineNanos, nowNanos + (nowNanos - startNanos) / 2));
         isKeepingUp = getNanos() < deadlineNanos;
         return eventCount + finishJobs(startNanos, intervalNanos);
     }

@@ -11,6 +11,7 @@ import io.kopra.api.proto.Query;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.Request;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.Scan;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
@@ -35,6 +36,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a cluster makes progress once enough of it is healthy. Bounds are in lease durations. */
@@ -97,6 +99,42 @@ final class LivenessChecker {
                     .build());
         }
         executeRequests(requests, () -> random.drawElement(healthySites));
+    }
+
+    /**
+     * Checks that each of {@code machines} serves the group's current reads, and then its commits, with no client that tries
+     * another node. Timers and messages have no such client either.
+     */
+    void checkProgressAtEachNode(String groupId, List<Machine> machines) {
+        Request read = Request.newBuilder()
+                .setGroupId(groupId)
+                .setRead(Ledger.createRead(Consistency.CURRENT))
+                .build();
+        machines.forEach(machine -> repeatRequest(machine, () -> read));
+        machines.forEach(machine -> repeatRequest(machine, () -> createWrite(groupId)));
+    }
+
+    private void repeatRequest(Machine machine, Supplier<Request> requestFactory) {
+        long deadlineNanos = scheduler.getNowNanos() + PROGRESS_TIMEOUT_LEASES * leaseNanos;
+        while (true) {
+            Request request = requestFactory.get();
+            List<Response> responses = new ArrayList<>();
+            long timeoutNanos = SimulatedClient.COPY_TIMEOUT_LEASES * leaseNanos;
+            if (testbed.client().submitCopy(machine, request, timeoutNanos, responses::add)
+                    && scheduler.runUntil(() -> !responses.isEmpty(), timeoutNanos + leaseNanos)
+                    && !responses.getFirst().hasError()) {
+                return;
+            }
+            requireTrue(
+                    scheduler.getNowNanos() < deadlineNanos,
+                    "node progress",
+                    "%s fails every %s of %s, the last with %s",
+                    machine,
+                    request.getOperationCase(),
+                    request.getGroupId(),
+                    responses.stream().map(Trace::formatMessage).toList());
+            scheduler.runFor(leaseNanos / 2);
+        }
     }
 
     /** Returns whether {@link #checkTimersFire} would wait for a timer of the group. */

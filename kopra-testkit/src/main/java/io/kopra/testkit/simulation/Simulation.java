@@ -1,6 +1,7 @@
 package io.kopra.testkit.simulation;
 
 import com.google.common.base.Throwables;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.SupportedVersions;
 import io.kopra.testkit.simulation.check.VersionChecker;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
@@ -27,6 +28,13 @@ final class Simulation {
 
     /** The phase waits for pins to expire, which takes longer than all other phases together. */
     private static final double IDLE_PHASE_PROBABILITY = 0.02;
+
+    /** The share of the runs that end with one member cut off, or slowly rebuilt. */
+    private static final double MEMBER_FAULT_PROBABILITY =
+            Double.parseDouble(System.getProperty("kopra.memberFaultProbability", "0.2"));
+
+    /** Long enough for the rebuilt member to vote, and to take its terms back if it would. */
+    private static final int REBUILD_LEASES = 20;
 
     /** The share of the runs in which acknowledged commits may be lost. */
     private static final double LOSS_PROBABILITY =
@@ -172,6 +180,31 @@ final class Simulation {
             observer.onNotice("idle phase");
             liveness.checkSnapshotsClosed();
         }
+        // Nodes hand calls back only from cluster version 3 on.
+        if (random.drawChance(MEMBER_FAULT_PROBABILITY)
+                && settings.topology().getSiteCount() > 1
+                && ClusterVersions.getVersion(cluster.getMembership().getLatestMap()) >= ClusterVersions.RELEASE_0_7) {
+            observer.onNotice("member fault phase");
+            checkProgressDuringMemberFault(liveness, workload.getGroupIds());
+        }
+    }
+
+    private void checkProgressDuringMemberFault(LivenessChecker liveness, List<String> groupIds) {
+        awaitSyncWatermarks();
+        List<Machine> machines = new ArrayList<>(cluster.getMembership().getLatestMap().getMembersList().stream()
+                .map(cluster::getMachine)
+                .toList());
+        if (random.nextBoolean()) {
+            machines.remove(faults.cutOffMember());
+        } else {
+            var _ = faults.startSlowRebuild();
+            cluster.getScheduler().runFor(REBUILD_LEASES * cluster.getSettings().getLeaseNanos());
+        }
+        random.drawElements(groupIds, Math.min(3, groupIds.size()))
+                .forEach(groupId -> liveness.checkProgressAtEachNode(groupId, machines));
+        faults.endFaults();
+        awaitSettledMembers();
+        liveness.checkConvergence(groupIds);
     }
 
     /** A rebooted node counts as failed until it has verified its disk, for which it needs more than a majority. */

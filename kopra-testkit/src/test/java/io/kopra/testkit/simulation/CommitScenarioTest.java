@@ -159,6 +159,7 @@ class CommitScenarioTest {
         script.runFor(LEASE_NANOS);
         script.createGroups(List.of(groupId));
         script.isolateSites(A, C);
+        Runnable deliverQueries = script.dropMessages(sent -> sent.message().hasAppliedQuery());
         script.runFor(2 * LEASE_NANOS);
         heal.run();
 
@@ -166,6 +167,7 @@ class CommitScenarioTest {
         script.runFor(5 * LEASE_NANOS);
         assertThat(script.describeReplica(groupId, E).getCommitPosition()).isOne();
         assertThat(script.describeReplica(groupId, B).getCommitPosition()).isZero();
+        deliverQueries.run();
 
         script.submit(B, isRead ? script.createRead(groupId) : script.createWrite(groupId));
         script.runFor(LEASE_NANOS);
@@ -192,12 +194,13 @@ class CommitScenarioTest {
                 .toList();
         script.runFor(LEASE_NANOS / 4);
 
-        assertThat(writes).allMatch(write -> write.awaitResponse().getError().getCode() == ErrorCode.UNAVAILABLE);
         assertThat(script.sentMessages)
                 .filteredOn(sent -> sent.receiverSite() == B && sent.message().hasAppliedQuery())
                 .extracting(ScriptedCluster.SentMessage::senderSite)
                 .isNotEmpty()
                 .doesNotHaveDuplicates();
+        // The witnesses have handed the calls back.
+        script.awaitSuccesses(writes);
     }
 
     @Test

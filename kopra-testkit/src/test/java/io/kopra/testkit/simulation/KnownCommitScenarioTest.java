@@ -62,7 +62,6 @@ class KnownCommitScenarioTest {
 
     /** With this lease duration, the deadline of a forwarded commit limits even its first reservation to 1.5 s. */
     @Test
-    @KnownBug(name = "forwarded_transaction_never_commits", failure = "the commit from another site")
     void functionOfTwoSecondsCommitsOnABusyGroupFromAnySite() {
         Timing timing = Timing.DEFAULT;
         ScriptedCluster script = ScriptedCluster.startWithGroup(new Timing(

@@ -15,17 +15,21 @@ class SaturatedVoterScenarioTest {
     private final List<String> groupIds = ScriptedCluster.listGroupIds(24);
 
     @Test
-    void laggingVoterStaysOnStandbyWithoutRepairsAndThenReturns() {
+    void laggingVoterStreamsWithoutLeavingItsStandbyAndThenReturns() {
         script.createGroups(groupIds);
         Runnable restoreLoop = script.getHardware(C).slowLoop.addDelay(LEASE_NANOS / 2);
         script.runUntil(() -> countStandbyShards() > 0);
         script.runFor(LEASE_NANOS);
 
         script.commitWrites(A, groupIds, 8);
-        script.runFor(3 * LEASE_NANOS);
+        int shardCount = countStandbyShards();
 
-        assertThat(countStandbyShards()).isPositive();
-        assertThat(script.getCounter(C, "streamed_groups")).isZero();
+        assertThat(script.cluster.getScheduler().runUntil(() -> countStandbyShards() < shardCount, 3 * LEASE_NANOS))
+                .as("whether a shard has left the standby")
+                .isFalse();
+        assertThat(shardCount).isPositive();
+        assertThat(script.getCounter(C, "fetches")).isZero();
+        assertThat(script.getCounter(C, "streamed_groups")).isEqualTo(groupIds.size());
         restoreLoop.run();
         script.runUntil(() -> countStandbyShards() == 0);
         script.auditCluster();

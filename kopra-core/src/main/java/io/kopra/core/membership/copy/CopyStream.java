@@ -52,6 +52,12 @@ final class CopyStream implements AutoCloseable {
         return needsLargeRead;
     }
 
+    /** Returns the group of a stream of rows in which the last read has ended, or null if it has ended between two. */
+    @Nullable
+    String findUnfinishedGroupId() {
+        return rowsImage == null ? null : groups.get(groupIndex).getGroupId();
+    }
+
     /**
      * Returns the next records, through the one that reaches {@code maxBytes}, or nothing if the first needs a large read.
      *

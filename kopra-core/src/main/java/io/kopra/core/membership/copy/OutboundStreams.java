@@ -33,6 +33,9 @@ final class OutboundStreams {
     private static final int MAX_STREAMS = 2048;
     private static final int STREAM_TIMEOUT_LEASES = 10;
 
+    /** After a chunk's acknowledgement, its receiver has this long to fetch the entries that it has missed meanwhile. */
+    private static final int TRIM_HOLD_LEASES = 2;
+
     /** A large read may find only small entries, and no other read runs beside it. */
     private static final int LARGE_READ_BYTES = 1 << 20;
 
@@ -42,7 +45,8 @@ final class OutboundStreams {
     private record ChunkKey(long streamId, int chunkIndex) {}
 
     /** {@code permit} holds the chunk's size before compression, which is what the receiver needs for it. */
-    private record SentChunk(CopyChunk chunk, ReplyQueue.Permit permit, ByteBudget.Reservation window) {}
+    private record SentChunk(
+            CopyChunk chunk, ReplyQueue.Permit permit, ByteBudget.Reservation window, TrimHolds trimHolds) {}
 
     private static final class OpenStream {
         final long requestId;
@@ -51,6 +55,9 @@ final class OutboundStreams {
 
         /** Sent again if the receiver repeats its request. */
         final ArrayDeque<SentChunk> unacknowledgedChunks = new ArrayDeque<>();
+
+        @Nullable
+        String unfinishedGroupId;
 
         int nextIndex;
         int windowEndIndex;
@@ -149,12 +156,14 @@ final class OutboundStreams {
         }
     }
 
-    private static void releaseChunks(OpenStream stream, int endIndex) {
+    private void releaseChunks(OpenStream stream, int endIndex) {
         while (!stream.unacknowledgedChunks.isEmpty()
                 && stream.unacknowledgedChunks.element().chunk().getChunkIndex() < endIndex) {
             SentChunk sent = stream.unacknowledgedChunks.remove();
             sent.permit().retainBytes(0);
             sent.window().releaseBytes();
+            runtime.timers()
+                    .scheduleAfter(TRIM_HOLD_LEASES * runtime.intervals().leaseNanos(), sent.trimHolds()::releaseHolds);
         }
     }
 
@@ -262,8 +271,12 @@ final class OutboundStreams {
                     .build();
             stream.hasSentLastChunk = chunk.getIsLast();
             long recordBytes = TransferChunk.measureRecords(chunk.getRecords());
+            TrimHolds trimHolds = new TrimHolds(replicas);
+            trimHolds.addGroup(stream.unfinishedGroupId);
+            stream.unfinishedGroupId = stream.records.findUnfinishedGroupId();
+            trimHolds.addGroup(stream.unfinishedGroupId);
             stream.unacknowledgedChunks.add(
-                    new SentChunk(chunk, permit, getWindow(key).chargeBytes(recordBytes)));
+                    new SentChunk(chunk, permit, getWindow(key).chargeBytes(recordBytes), trimHolds));
             sendReply(key.memberId(), CopySource.createReply(request).setChunk(chunk));
             permit.retainBytes(recordBytes);
         }

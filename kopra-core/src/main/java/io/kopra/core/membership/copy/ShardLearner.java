@@ -11,8 +11,11 @@ import java.util.function.BooleanSupplier;
  */
 final class ShardLearner implements CommitFollower.Listener {
     private static final int PASS_INTERVAL_LEASES = 2;
-    /** While a source has no cursor, each pass lists every group. Those passes take at most about this share of the time. */
+    /** While a source has no cursor, each pass lists every group. Short passes then take at most about this share of the time. */
     private static final int COMPLETE_PASS_TIME_DIVISOR = 10;
+
+    /** A pass that an outage has prolonged must not delay the next one for ten times that outage. */
+    private static final int MAX_PASS_INTERVAL_LEASES = 15;
 
     private final CopyContext context;
     private final int shard;
@@ -67,9 +70,10 @@ final class ShardLearner implements CommitFollower.Listener {
         isCurrent = !hasMissedEntries && !needsSecondPass && (hasAllCursors || passCount > 2);
         nextPassNanos = nowNanos
                 + (isCurrent
-                        ? Math.max(
+                        ? Math.clamp(
+                                hasAllCursors ? 0 : COMPLETE_PASS_TIME_DIVISOR * passNanos,
                                 PASS_INTERVAL_LEASES * leaseNanos,
-                                hasAllCursors ? 0 : COMPLETE_PASS_TIME_DIVISOR * passNanos)
+                                MAX_PASS_INTERVAL_LEASES * leaseNanos)
                         : 0);
     }
 

@@ -23,13 +23,17 @@ public interface LinkRule {
 
     /** Returns a rule that empties each page of a log stream, so that a returning node must repair every group by itself. */
     static LinkRule emptyLogPages() {
-        ByteString emptyPage =
-                Compression.compressBytes(LogPage.getDefaultInstance().toByteString());
+        return replaceLogPages(LogPage.getDefaultInstance());
+    }
+
+    /** Returns a rule that puts {@code page} in the place of each page of a log stream. */
+    static LinkRule replaceLogPages(LogPage page) {
+        ByteString compressedPage = Compression.compressBytes(page.toByteString());
         return transmission -> {
             Frame.Builder frame = transmission.getFrame().toBuilder();
             for (NodeMessage.Builder message : frame.getNodeMessagesBuilderList()) {
                 if (message.getCatchUp().hasPage()) {
-                    message.getCatchUpBuilder().setPage(emptyPage);
+                    message.getCatchUpBuilder().setPage(compressedPage);
                 }
             }
             transmission.replaceFrame(frame.build());

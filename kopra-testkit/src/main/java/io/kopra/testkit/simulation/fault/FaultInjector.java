@@ -87,6 +87,34 @@ public final class FaultInjector {
         return sites;
     }
 
+    /** Cuts one member off from the other sites until {@link #endFaults}, and returns its machine. It still reaches its own site. */
+    public Machine cutOffMember() {
+        Fault fault = createFault("MEMBER_CUT_OFF");
+        Machine victim = drawMember(fault);
+        fault.addRule(LinkRule.cutLinks((sender, receiver) ->
+                sender.getSite() != receiver.getSite() && (sender.equals(victim) || receiver.equals(victim))));
+        return victim;
+    }
+
+    /** Wipes the disks of one member, and returns its machine. That rejoins, and gets no rows until {@link #endFaults}. */
+    public Machine startSlowRebuild() {
+        Fault fault = createFault("SLOW_REBUILD");
+        Machine victim = drawMember(fault);
+        fault.affectsMembers = true;
+        fault.addRule(transmission -> transmission.dropMembershipMessages(
+                message -> transmission.getSender().equals(victim)
+                        && message.getCopyRequest().hasRowsGeneration()));
+        victim.getData().wipeDisks().run();
+        return victim;
+    }
+
+    private Machine drawMember(Fault fault) {
+        Machine machine = cluster.getMachine(
+                random.drawElement(cluster.getMembership().getLatestMap().getMembersList()));
+        fault.reportNotice("strikes " + machine);
+        return machine;
+    }
+
     public void endFaults() {
         faults.forEach(Fault::endFault);
     }

@@ -3,7 +3,6 @@ package io.kopra.server.reactor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.kopra.junit.KnownBug;
 import io.kopra.server.Fixtures;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
@@ -11,7 +10,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-class KnownReactorBugsTest {
+class BulkShareTest {
     private final BlockingQueue<Object> results = new LinkedBlockingQueue<>();
     private final Reactor reactor = new Reactor(Duration.ofMillis(1), results::add);
 
@@ -22,7 +21,6 @@ class KnownReactorBugsTest {
 
     /** Each live event outlasts an iteration's deadline, so the result does not depend on the machine's speed. */
     @Test
-    @KnownBug(name = "saturated_peers_stall_catch_up", failure = "the iterations for 50 bulk events")
     void saturatedLoopRunsSeveralBulkEventsInAnIteration() throws Exception {
         reactor.submitEvent(Priority.LIVE, this::saturateLoop);
         for (int index = 1; index < 50; index++) {

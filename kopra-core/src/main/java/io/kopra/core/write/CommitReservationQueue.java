@@ -31,6 +31,12 @@ final class CommitReservationQueue {
     /** {@code refusal} is valid once {@code logPosition} has committed. */
     record Waiter(PendingCall call, int clientSite, Response refusal, long logPosition) {}
 
+    /** Sends a refusal once this node has confirmed that it leads, and so has the latest position. */
+    interface RefusalSender {
+        void sendRefusal(Replica replica, VoterSet voters, PendingCall call, Response refusal);
+    }
+
+    private final RefusalSender refusalSender;
     private final NodeRuntime runtime;
     private final LocalVoter localVoter;
     private final List<Waiter> waiters = new ArrayList<>();
@@ -46,7 +52,8 @@ final class CommitReservationQueue {
     /** When the turn would end without {@code reservation_millis}. Writes that wait beyond it then get equal time. */
     private long defaultEndNanos;
 
-    CommitReservationQueue(NodeRuntime runtime, LocalVoter localVoter) {
+    CommitReservationQueue(NodeRuntime runtime, LocalVoter localVoter, RefusalSender refusalSender) {
+        this.refusalSender = refusalSender;
         this.runtime = runtime;
         this.localVoter = localVoter;
     }
@@ -136,7 +143,8 @@ final class CommitReservationQueue {
             long neededNanos = computeTurnNanos(voters, waiter.clientSite()) / 2;
             if (origin.deadlineNanos() - runtime.getNowNanos() < neededNanos
                     && waiter.logPosition() <= replica.getCommitPosition()) {
-                waiter.call().sendResponse(waiter.refusal());
+                waiters.remove(waiter);
+                refusalSender.sendRefusal(replica, voters, waiter.call(), waiter.refusal());
             }
         }
         waiters.removeIf(waiter -> waiter.call().isDone());
@@ -175,6 +183,6 @@ final class CommitReservationQueue {
         Response.Builder refusal =
                 next.refusal().toBuilder().setPosition(version.position()).setHistoryId(version.historyId());
         refusal.getErrorBuilder().setTurnId(turnId);
-        next.call().sendResponse(refusal.build());
+        refusalSender.sendRefusal(replica, voters, next.call(), refusal.build());
     }
 }

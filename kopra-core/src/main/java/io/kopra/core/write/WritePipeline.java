@@ -534,7 +534,7 @@ public final class WritePipeline {
             return false;
         }
         if (queue.turns == null) {
-            queue.turns = new CommitReservationQueue(runtime, localVoter);
+            queue.turns = new CommitReservationQueue(runtime, localVoter, this::sendAnswer);
         }
         return queue.turns.tryAddWaiter(call, response, logPosition);
     }
@@ -544,18 +544,22 @@ public final class WritePipeline {
             WriteQueue.Reply reply = queue.replies.remove();
             if (reply.hasEntry()) {
                 reply.call().sendResponse(reply.response());
-                continue;
+            } else {
+                sendAnswer(replica, voters, reply.call(), reply.response());
             }
-            // No entry proves that this node still led when it evaluated the write, so the answer is a current read.
-            Ballot ballot = replica.getPromisedBallot();
-            currentReads.awaitCurrent(replica, voters, reply.call(), () -> {
-                if (isLeadingIn(replica, ballot)) {
-                    reply.call().sendResponse(reply.response());
-                } else {
-                    reply.call().routeAgain();
-                }
-            });
         }
+    }
+
+    /** No entry proves that this node still led when it evaluated the write, so the answer is a current read. */
+    private void sendAnswer(Replica replica, VoterSet voters, PendingCall call, Response response) {
+        Ballot ballot = replica.getPromisedBallot();
+        currentReads.awaitCurrent(replica, voters, call, () -> {
+            if (isLeadingIn(replica, ballot)) {
+                call.sendResponse(response);
+            } else {
+                call.routeAgain();
+            }
+        });
     }
 
     /** Abandons overdue procedures, and resumes the groups that wait for time or for the disk. Called once per tick. */

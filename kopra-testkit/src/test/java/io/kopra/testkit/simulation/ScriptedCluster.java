@@ -150,11 +150,15 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(Timing timing, ClusterSettings.Topology topology, long maxBufferedBytes) {
+        this(timing, topology, maxBufferedBytes, ReadPolicy.ADAPTIVE);
+    }
+
+    ScriptedCluster(Timing timing, ClusterSettings.Topology topology, long maxBufferedBytes, ReadPolicy readPolicy) {
         ClusterSettings settings = new ClusterSettings(
                 topology,
                 timing,
                 new Capacity(1_000, maxBufferedBytes, 64 << 10, 64 << 10),
-                ReadPolicy.ADAPTIVE,
+                readPolicy,
                 new WalSettings(8 << 10, 64 << 10, 256 << 10),
                 new ClusterSettings.Latency(ROUND_TRIP_NANOS, 2_000_000, 2_000_000, 200_000));
         testbed = Testbed.createTestbed(settings, new SeededRandom(1));

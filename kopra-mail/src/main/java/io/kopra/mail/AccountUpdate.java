@@ -12,6 +12,7 @@ import io.kopra.mail.proto.Change;
 import io.kopra.mail.proto.ChangePageRow;
 import io.kopra.mail.proto.FolderCounts;
 import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -24,6 +25,9 @@ final class AccountUpdate {
 
     /** After a reset, UIDs and sequence numbers have {@code uid_validity} above this many bits. */
     private static final int COUNTER_BITS = 31;
+
+    /** The first UID after a reset has the millisecond above this many bits of the reset token. */
+    private static final int TOKEN_BITS = 20;
 
     private final Transaction transaction;
     private final AccountRow.Builder account;
@@ -103,17 +107,18 @@ final class AccountUpdate {
     }
 
     /**
-     * Skips the UIDs and sequence numbers that the lost history may have used. The bits of {@code resetToken} separate two restores
-     * of one backup that read the same wall clock second.
+     * Skips the UIDs and sequence numbers that the lost history may have used. That history has used fewer than
+     * 2^{@link #TOKEN_BITS} of them in each millisecond, so the time of this reset is above them all. The bits of {@code resetToken}
+     * separate two restores of one backup whose leaders' clocks differ.
      */
     private void appendReset(long resetToken) {
         if (account.getEncodedChangesCount() > 0) {
             writePage();
         }
-        long uidValidity = Math.max(
-                (account.getChangeCount() >> COUNTER_BITS) + 1, Instant.now().getEpochSecond());
-        long skippedCount =
-                (uidValidity << COUNTER_BITS | resetToken >>> (Long.SIZE - COUNTER_BITS + 1)) & -CHANGES_PER_PAGE;
+        Instant now = Instant.now();
+        long uidValidity = Math.max((account.getChangeCount() >> COUNTER_BITS) + 1, now.getEpochSecond());
+        long offset = now.getLong(ChronoField.MILLI_OF_SECOND) << TOKEN_BITS | resetToken >>> (Long.SIZE - TOKEN_BITS);
+        long skippedCount = (uidValidity << COUNTER_BITS | offset) & -CHANGES_PER_PAGE;
         account.setResetToken(resetToken)
                 .setResetSequence(skippedCount + 1)
                 .setUidValidity(uidValidity)

@@ -39,6 +39,22 @@ class AccountResetTest {
     }
 
     @Test
+    void laterRestoreOfOneBackupSkipsTheUidsOfAnEarlierOneWhateverTheTokens() throws InterruptedException {
+        deliverMessages(1);
+        List<Row> backup = copyRows();
+        long lastUid = 0;
+        for (long resetToken = 1; resetToken <= 5; resetToken++) {
+            replaceRows(backup);
+            group.resetToken = resetToken;
+            List<Change> deliveries = deliverMessages(20);
+            assertThat(deliveries.get(0).getItemId()).isGreaterThan(lastUid);
+            lastUid = deliveries.get(19).getItemId();
+            // A restore takes longer than this.
+            Thread.sleep(2);
+        }
+    }
+
+    @Test
     void raisesUidValidityAndUidsAtEachReset() {
         long lastUid = deliverMessages(1).get(0).getItemId();
         for (int round = 0; round < 5; round++) {

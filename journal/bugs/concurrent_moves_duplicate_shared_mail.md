@@ -10,6 +10,6 @@
 
 **Failed attempt.** The loser first deleted its copies too, which [lost mail](move_undo_deletes_last_copy.md).
 
-**Not covered.** The loser's copy stays, so the message is still in two accounts.
+**Since then.** [A claim](failed_transfer_undo_loses_message.md) decides the winner before either shows its copy.
 
 **Test.** `AclTest.moveOfAMessageThatAnotherSessionHasMovedFails`.

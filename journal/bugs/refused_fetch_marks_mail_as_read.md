@@ -10,8 +10,8 @@
 
 **Rejected.** Setting `\Seen` after the messages are sent. The response must have the new flags, so each batch would wait for a commit.
 
-**Not covered.** A FETCH that ends with `BYE` or a lost connection can have marked messages that it has not sent.
+**Not covered.** A FETCH that ends with `BYE` or a lost connection can have marked messages that it has not sent. [The rejected option](interrupted_fetch_marks_unsent_mail.md) has since fixed that.
 
 **Cost.** None.
 
-**Test.** `FolderIdentityTest.fetchThatFailsAfterItsCommitEndsTheSession` and `appendWhoseResultIsErasedEndsTheSession`.
+**Test.** `FolderIdentityTest.fetchThatFailsMarksNoMessage` and `appendWhoseResultIsErasedEndsTheSession`.

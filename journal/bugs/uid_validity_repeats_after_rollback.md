@@ -18,3 +18,14 @@ the server read the new reset token. The call carries that token, because a call
 **Limit.** Order needs clocks that differ by less than the time between the lost allocation and the renewal. No design avoids that once all other state is lost.
 
 **Test.** `UidValidityTest.rollbackExceedsTheValuesOfUndoneRenewals`.
+
+## What remains: uid_validity_repeats_after_rollback, undeclared_rollback_reuses_uids
+
+**Clocks that differ.** A renewal is a function of the restored rows, the new token and the clock. None depends on the lost value, which a faster clock can have made any later second.
+So for each result there is a lost history with that value or a higher one. Random bits would make equality rare, but give up the order that RFC 3501 requires, also with right clocks.
+
+**An undeclared rollback.** All disks then hold a state that they once really had. A power loss at that moment leaves the same bytes, so a node acts alike in both cases.
+Only a new UIDVALIDITY after every loss of all nodes' memory would cover it, and a snapshot with memory defeats even that. Each power loss would then make every program download all mail, and stop `mbsync`.
+The mail server keeps no state that could tell the two apart, and an IMAP client sends no token.
+
+**Tests.** `UidValidityTest.rollbackExceedsAnUndoneValueOfAFasterClock` and `undeclaredRollbackReusesNoUid`, which are expected to fail.

@@ -1,19 +1,17 @@
 package io.kopra.mailserver;
 
 import com.google.common.collect.Maps;
-import io.grpc.util.AdvancedTlsX509KeyManager;
 import io.kopra.client.KopraClient;
-import io.kopra.client.config.PemFiles;
 import io.kopra.mailserver.account.SessionAccounts;
 import io.kopra.mailserver.imap.ImapConnection;
 import io.kopra.mailserver.james.KopraMailboxManager;
 import io.kopra.mailserver.lmtp.LmtpProtocol;
 import io.kopra.mailserver.net.Listener;
+import io.kopra.mailserver.net.TlsCredentials;
 import io.kopra.mailstore.launch.MailServer;
 import io.kopra.mailstore.launch.MailServerOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.security.GeneralSecurityException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -21,13 +19,14 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import java.util.logging.Logger;
-import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 
 /** Starts the IMAP and LMTP listeners. */
 public final class JamesMailServer implements MailServer.Provider {
     /** The log manager keeps a logger's level only while the logger is referenced. */
     private static final Logger JAMES_LOGGER = Logger.getLogger("org.apache.james");
+
+    private static final int TLS_RELOAD_SECONDS = 10;
 
     @Override
     public MailServer startServer(KopraClient client, MailServerOptions options) throws IOException {
@@ -50,6 +49,7 @@ public final class JamesMailServer implements MailServer.Provider {
         };
         LmtpProtocol lmtp = new LmtpProtocol(
                 users,
+                address -> new SessionAccounts(client, options.storage()).hasAccount(address),
                 () -> KopraMailboxManager.createManager(
                         new SessionAccounts(client, options.storage()), users::getAddresses, users.createLogin()));
         try {
@@ -71,20 +71,10 @@ public final class JamesMailServer implements MailServer.Provider {
 
     private static SSLContext createTlsContext(MailServerOptions.Tls tls, ScheduledExecutorService scheduler)
             throws IOException {
-        AdvancedTlsX509KeyManager keyManager = new AdvancedTlsX509KeyManager();
-        // PemFiles names the file and the cause in its errors.
-        keyManager.updateIdentityCredentials(
-                PemFiles.readCertificates(tls.certificateFile()), PemFiles.readPrivateKey(tls.keyFile()));
-        try {
-            keyManager.updateIdentityCredentials(
-                    tls.certificateFile().toFile(), tls.keyFile().toFile(), 1, TimeUnit.MINUTES, scheduler);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(new KeyManager[] {keyManager}, null, null);
-            return context;
-        } catch (GeneralSecurityException exception) {
-            throw new IOException(
-                    "Cannot use the certificate " + tls.certificateFile() + ": " + exception.getMessage(), exception);
-        }
+        TlsCredentials credentials = new TlsCredentials(tls);
+        var _ = scheduler.scheduleWithFixedDelay(
+                credentials::reloadFiles, TLS_RELOAD_SECONDS, TLS_RELOAD_SECONDS, TimeUnit.SECONDS);
+        return credentials.createContext();
     }
 
     private record RunningServer(Map<String, Listener> listeners, ScheduledExecutorService scheduler)

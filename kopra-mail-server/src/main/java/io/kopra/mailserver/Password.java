@@ -20,9 +20,11 @@ record Password(Scheme scheme, String value) {
             Pattern.compile("\\{(PLAIN|CLEAR|CLEARTEXT)}", Pattern.CASE_INSENSITIVE);
     private static final Pattern CRYPT_PREFIX = Pattern.compile("^\\{(\\w+-)?CRYPT}", Pattern.CASE_INSENSITIVE);
 
-    /** A password, then a UID and a GID, which are numbers or empty unless a home directory follows, and further fields. */
-    private static final Pattern DOVECOT_FIELDS =
-            Pattern.compile("^([^:]*)(:\\d*:\\d*(:.*)?|(:[\\w.-]*){2}:[^:]*:(/[^:]*)?(:.*)?)$");
+    /**
+     * A password, then a UID, a GID, a comment, a home directory and perhaps further fields. With fewer fields, the text
+     * may be a password such as {@code at:12:30}, of which a part must not log in.
+     */
+    private static final Pattern DOVECOT_FIELDS = Pattern.compile("^([^:]*)(:[\\w.-]*){2}:[^:]*:(/[^:]*)?(:.*)?$");
 
     /** The markers of an account without a password in /etc/passwd and /etc/shadow. */
     private static final Pattern LOCK_MARKER = Pattern.compile("[*!].*|x|NP|LK");

@@ -68,22 +68,31 @@ class AclTest extends ServerFixture {
     }
 
     @Test
-    void moveThatOverlapsARevocationDeletesItsCopy() throws IOException {
+    void moveThatOverlapsARevocationLeavesNoCopy() throws IOException {
+        selectSharedFolder(ALL_RIGHTS);
+        interceptor.runBefore(
+                matchCall(AccountCall::hasClaimMessages), () -> alice.requireOk("SETACL Team " + BOB + " lr"));
+        assertThat(bob.runImap("MOVE 1 INBOX")).startsWith("t NO [NOPERM]");
+        assertMessageCounts(1, 0);
+    }
+
+    @Test
+    void moveDeletesNoOriginalAfterARevocation() throws IOException {
         selectSharedFolder(ALL_RIGHTS);
         interceptor.runBefore(
                 matchCall(AccountCall::hasExpungeMessages), () -> alice.requireOk("SETACL Team " + BOB + " lr"));
-        assertThat(bob.runImap("MOVE 1 INBOX")).startsWith("t NO [NOPERM]");
-        assertMessageCounts(1, 0);
+
+        assertThat(bob.runImap("MOVE 1 INBOX")).startsWith("* BYE");
+        assertMessageCounts(1, 1);
     }
 
     @Test
     void moveOfAMessageThatAnotherSessionHasMovedFails() throws IOException {
         selectSharedFolder(ALL_RIGHTS);
         alice.requireOk("SELECT Team");
-        interceptor.runBefore(matchCall(AccountCall::hasExpungeMessages), () -> alice.requireOk("MOVE 1 INBOX"));
-        assertThat(bob.runImap("MOVE 1 INBOX"))
-                .contains("t NO", "Another session has moved or expunged 1")
-                .doesNotContain("COPYUID");
+        interceptor.runBefore(matchCall(AccountCall::hasClaimMessages), () -> alice.requireOk("MOVE 1 INBOX"));
+        assertThat(bob.runImap("MOVE 1 INBOX")).contains("t NO [EXPUNGEISSUED]").doesNotContain("COPYUID");
+        assertMessageCounts(0, 0);
     }
 
     @Test
@@ -92,7 +101,7 @@ class AclTest extends ServerFixture {
         alice.requireOk("SELECT Team");
         alice.requireOk("STORE 1 +FLAGS (\\Deleted)");
         interceptor.runBefore(matchCall(AccountCall::hasExpungeMessages), () -> alice.requireOk("EXPUNGE"));
-        assertThat(bob.runImap("MOVE 1 INBOX")).contains("t NO");
+        bob.requireOk("MOVE 1 INBOX");
         assertMessageCounts(0, 1);
     }
 

@@ -187,11 +187,16 @@ class FolderIdentityTest extends ServerFixture {
     }
 
     @Test
-    void fetchThatFailsAfterItsCommitEndsTheSession() throws IOException {
-        interceptor.interceptOnce(matchMethod("executeRead"), (_, _) -> {
+    void fetchThatFailsMarksNoMessage() throws IOException {
+        ClientInterceptor.Handler failure = (_, _) -> {
             throw new KopraException(ErrorCode.UNAVAILABLE, "Injected");
-        });
-        assertThat(client.runImap("FETCH 1:* (BODY[])")).startsWith("* BYE");
+        };
+        interceptor.interceptOnce(matchMethod("executeRead"), failure);
+        assertThat(client.runImap("FETCH 1:* (BODY[])")).startsWith("t NO [UNAVAILABLE]");
+
+        interceptor.interceptOnce(matchCall(AccountCall::hasStoreFlags), failure);
+        assertThat(client.runImap("FETCH 1:* (BODY[])")).contains("* BYE").doesNotContain("t NO");
+        assertThat(other.requireOk("STATUS INBOX (UNSEEN)")).contains("UNSEEN 3");
     }
 
     @Test

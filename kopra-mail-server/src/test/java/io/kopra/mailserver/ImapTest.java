@@ -34,7 +34,8 @@ class ImapTest extends ServerFixture {
         TestClient client = selectInbox(server, ALICE);
         for (String command : List.of(
                 "CREATE Work",
-                "CREATE Work.2027",
+                "CREATE Work.2027.May",
+                "DELETE Work.2027.May",
                 "APPEND Work {6+}\r\nA: b\r\n",
                 "FETCH 1,3,5 BODY[]",
                 "STORE 1,3,5 +FLAGS (\\Deleted)",
@@ -72,7 +73,7 @@ class ImapTest extends ServerFixture {
         assertThat(client.requireOk("FETCH 1 (BODY.PEEK[HEADER.FIELDS.NOT (From)]<9.12>)"))
                 .contains("{12}", encodeUtf8("Привет"));
         assertThat(client.requireOk("FETCH 1 ENVELOPE"))
-                .contains("=?UTF-8?B?0J/RgNC40LLQtdGC?=", "=?ISO-8859-1?B?Wm/r?=\" NIL \"z\" \"example.org\"");
+                .contains("=?UTF-8?B?0J/RgNC40LLQtdGC?=", "=?UTF-8?B?Wm/Dqw==?=\" NIL \"z\" \"example.org\"");
         for (String key : List.of(
                 "SUBJECT {12+}\r\n" + encodeUtf8("привет"), "FROM {4+}\r\n" + encodeUtf8("Zoë"), "SENTON 1-Mar-2026")) {
             assertThat(client.requireOk("SEARCH CHARSET UTF-8 " + key)).as(key).startsWith("* SEARCH 1");
@@ -426,7 +427,7 @@ class ImapTest extends ServerFixture {
                 null,
                 LOOPBACK,
                 null,
-                new MailServerOptions.Storage("mail/", 0, Duration.ofMillis(100)));
+                new MailServerOptions.Storage("mail/", 0, Duration.ofMillis(100), "a"));
         try (KopraClient store = new KopraClient(config);
                 MailServer isolatedServer = new JamesMailServer().startServer(store, options)) {
             TestClient client = openClient(isolatedServer, "imap");

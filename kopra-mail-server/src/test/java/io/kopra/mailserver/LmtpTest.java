@@ -7,8 +7,10 @@ import io.kopra.api.ReadTransaction;
 import io.kopra.api.proto.Row;
 import io.kopra.api.table.Selection;
 import io.kopra.client.CommitOutcome;
+import io.kopra.junit.KnownBug;
 import io.kopra.mailstore.AccountProcedure;
 import io.kopra.mailstore.Tables;
+import io.kopra.mailstore.launch.MailServerOptions;
 import io.kopra.mailstore.proto.AccountCall;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -157,6 +159,34 @@ class LmtpTest extends ServerFixture {
     }
 
     @Test
+    void defersMailToAnAccountThatTheUsersFileLacksAtTheStart() throws IOException {
+        deliverMessages("a");
+        TestClient client = startWithoutAlice();
+        assertThat(client.runLmtp("RCPT TO:<" + ALICE + ">")).startsWith("451");
+        assertThat(client.runLmtp("RCPT TO:<alice+detail@example.com>")).startsWith("451");
+        assertThat(client.runLmtp("RCPT TO:<carol@example.com>")).startsWith("550");
+        assertThat(client.runLmtp("RCPT TO:<bob+" + "x".repeat(300) + "@example.com>"))
+                .startsWith("250");
+    }
+
+    @Test
+    @KnownBug(name = "truncated_users_file_bounces_mail", failure = "550")
+    void defersMailToAUserWithoutAnAccountWhomATruncatedFileLacks() throws IOException {
+        assertThat(startWithoutAlice().runLmtp("RCPT TO:<" + ALICE + ">")).startsWith("451");
+    }
+
+    @Test
+    @KnownBug(name = "lmtp_retry_is_stored_twice", failure = "stored messages")
+    void storesARetryWithoutAnIdentifyingFieldOnce() throws IOException {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(deliverMessage(server, "Subject: no id\r\n\r\n")).startsWith("250");
+        }
+        assertThat(readAliceGroup(Tables::getAccount).getMessageCount())
+                .as("stored messages")
+                .isEqualTo(1);
+    }
+
+    @Test
     void defersADetailOnlyIfItsOwnAccountIsMissing() throws IOException {
         TestClient client = openClient(server, "lmtp");
         client.runLmtp("MAIL FROM:<>");
@@ -181,5 +211,13 @@ class LmtpTest extends ServerFixture {
         assertThat(deliverMessage(server, message)).startsWith("250");
         assertThat(selectInbox(server, ALICE).requireOk("FETCH 1 (BODYSTRUCTURE BODY[])"))
                 .contains("\"PDF\"", message);
+    }
+
+    private TestClient startWithoutAlice() throws IOException {
+        Files.writeString(usersFile, BOB + ":secret\n");
+        TestClient client = openClient(
+                startServer(new MailServerOptions(usersFile, LOOPBACK, null, LOOPBACK, null, storage)), "lmtp");
+        client.runLmtp("MAIL FROM:<>");
+        return client;
     }
 }

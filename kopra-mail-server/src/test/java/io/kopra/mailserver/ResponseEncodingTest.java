@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.net.URLDecoder;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -167,9 +166,7 @@ class ResponseEncodingTest extends ServerFixture {
                     List.of(part, "Content-Type: multipart/mixed; boundary=b\r\n\r\n--b\r\n" + part + "--b--\r\n")) {
                 client.appendMessage("INBOX", message);
                 List<String> strings = client.readStrings("FETCH * BODYSTRUCTURE");
-                assertThat(strings).contains("filename*");
-                assertThat(URLDecoder.decode(strings.get(strings.indexOf("filename*") + 1), UTF_8))
-                        .isEqualTo("utf-8''" + name);
+                assertThat(strings).containsSequence(parameter.replace("\"", "").split("=", 2));
             }
         }
     }

@@ -3,6 +3,8 @@ package io.kopra.mailserver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -12,6 +14,8 @@ final class ResponseParser {
     private static final String ASTRING_ATOM = "[!-~&&[^(){%*\"\\\\]]++";
     private static final String TEXT = "[\\x01-\\x7f&&[^\\r\\n]]";
     private static final String NUMBER = "\\d++";
+
+    private static final Map<String, Pattern> PATTERNS_BY_REGEX = new ConcurrentHashMap<>();
 
     private final String response;
     private final List<String> strings = new ArrayList<>();
@@ -229,7 +233,10 @@ final class ResponseParser {
     }
 
     private boolean skipToken(String regex) {
-        Matcher matcher = Pattern.compile(regex).matcher(response).region(index, response.length());
+        Matcher matcher = PATTERNS_BY_REGEX
+                .computeIfAbsent(regex, Pattern::compile)
+                .matcher(response)
+                .region(index, response.length());
         boolean isFound = matcher.lookingAt();
         if (isFound) {
             index = matcher.end();

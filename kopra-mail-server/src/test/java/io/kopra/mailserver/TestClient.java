@@ -11,12 +11,14 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.apache.commons.io.IOUtils;
 
@@ -41,6 +43,10 @@ final class TestClient implements AutoCloseable {
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(null, trust.getTrustManagers(), null);
         useSocket(context.getSocketFactory().createSocket(socket, "127.0.0.1", socket.getPort(), true));
+    }
+
+    Certificate[] getServerCertificates() throws IOException {
+        return ((SSLSocket) socket).getSession().getPeerCertificates();
     }
 
     void sendText(String text) throws IOException {

@@ -33,7 +33,7 @@ public final class TestStore {
 
     /** Returns settings with a group prefix of their own. */
     public static MailServerOptions.Storage createStorage(long quotaBytes) {
-        return new MailServerOptions.Storage(UUID.randomUUID() + "/", quotaBytes, TIMEOUT);
+        return new MailServerOptions.Storage(UUID.randomUUID() + "/", quotaBytes, TIMEOUT, "a");
     }
 
     private static KopraClient startNode() {

@@ -4,12 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kopra.client.config.PemFiles;
 import io.kopra.client.config.TlsFiles;
+import io.kopra.mailserver.net.Listener;
+import io.kopra.mailserver.net.TlsCredentials;
 import io.kopra.mailstore.launch.MailServer;
 import io.kopra.mailstore.launch.MailServerOptions;
 import io.kopra.server.security.CertificateAuthority;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -68,6 +75,42 @@ class TlsTest extends ServerFixture {
         client.startTls(files.ca());
 
         assertThat(client.runLmtp("MAIL FROM:<>")).startsWith("250");
+    }
+
+    @Test
+    void adoptsARenewedCertificateButNoKeyOfAnother() throws Exception {
+        Duration validity = Duration.ofDays(1);
+        CertificateAuthority authority =
+                CertificateAuthority.createAuthority(directory.resolve("certificates"), validity);
+        files = authority.issueNodeCertificate("mail", List.of("127.0.0.1"), validity);
+        TlsFiles otherFiles = authority.issueNodeCertificate("other", List.of("127.0.0.1"), validity);
+        MailServerOptions.Tls options = new MailServerOptions.Tls(files.certificate(), files.key());
+        TlsCredentials credentials = new TlsCredentials(options);
+        try (Listener listener = Listener.startListener(LOOPBACK, credentials.createContext(), connection -> {
+            connection.startTls();
+            connection.getOutput().write("* OK ready\r\n".getBytes(UTF_8));
+        })) {
+            // The chain gets a second certificate, and the key's file stays unchanged.
+            Files.write(files.certificate(), Files.readAllBytes(files.ca()), StandardOpenOption.APPEND);
+            credentials.reloadFiles();
+            Certificate[] chain = PemFiles.readCertificates(files.certificate());
+            assertThat(readChain(listener)).isEqualTo(chain);
+
+            Files.copy(otherFiles.key(), files.key(), StandardCopyOption.REPLACE_EXISTING);
+            credentials.reloadFiles();
+            assertThat(readChain(listener)).isEqualTo(chain);
+        }
+        assertThatThrownBy(
+                        () -> startServer(new MailServerOptions(usersFile, LOOPBACK, null, LOOPBACK, options, storage)))
+                .hasMessageContaining("does not match the key");
+    }
+
+    private Certificate[] readChain(Listener listener) throws Exception {
+        try (TestClient client = new TestClient(listener.getAddress().getPort())) {
+            client.startTls(files.ca());
+            assertThat(client.readLine()).startsWith("* OK");
+            return client.getServerCertificates();
+        }
     }
 
     private MailServer startTlsServer() throws IOException {

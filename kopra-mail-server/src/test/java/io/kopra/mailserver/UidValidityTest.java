@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.kopra.api.BufferedTransaction;
 import io.kopra.api.Key;
+import io.kopra.api.KeyRanges;
 import io.kopra.api.ReadTransaction;
 import io.kopra.api.ReadVersion;
 import io.kopra.api.RowReader;
@@ -14,6 +15,7 @@ import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
+import io.kopra.junit.KnownBug;
 import io.kopra.mailstore.AccountProcedure;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.proto.AccountCall;
@@ -181,6 +183,33 @@ class UidValidityTest extends ServerFixture {
                         computeUidValidityAfterRollback(stored - 10, 2)))
                 .doesNotHaveDuplicates()
                 .allMatch(uidValidity -> uidValidity > stored);
+    }
+
+    @Test
+    @KnownBug(name = "uid_validity_repeats_after_rollback", failure = "renewed UIDVALIDITY")
+    void rollbackExceedsAnUndoneValueOfAFasterClock() throws IOException {
+        long stored = readUidValidity(selectInbox(server, ALICE), "INBOX");
+        long undone = computeUidValidityAfterRollback(stored + 600, 1);
+        assertThat(computeUidValidityAfterRollback(stored + 300, 2))
+                .as("renewed UIDVALIDITY")
+                .isGreaterThan(undone);
+    }
+
+    @Test
+    @KnownBug(name = "undeclared_rollback_reuses_uids", failure = "UIDVALIDITY and UID")
+    void undeclaredRollbackReusesNoUid() throws IOException {
+        deliverMessages("kept");
+        List<Row> rows = readAliceRows();
+        String lostResponse = selectInbox(server, ALICE).appendMessage("INBOX", createMessage("lost"));
+        TestStore.CLIENT
+                .runTransaction(aliceGroupId, TestStore.TIMEOUT, transaction -> {
+                    transaction.deleteRange(KeyRanges.ALL_KEYS);
+                    rows.forEach(row -> transaction.putValue(Key.fromBytes(row.getKey()), row.getValue()));
+                })
+                .requireCommitted();
+        assertThat(selectInbox(server, ALICE).appendMessage("INBOX", createMessage("new")))
+                .as("UIDVALIDITY and UID")
+                .isNotEqualTo(lostResponse);
     }
 
     @Test

@@ -55,17 +55,18 @@ class UsersFileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                ":1000:1000",
-                ":1000:1000::/home/a",
-                "::::::",
-                ":vmail:vmail::/home/a::userdb_quota_rule=*:storage=1G"
-            })
+    @ValueSource(strings = {":1000:1000::/home/a", "::::::", ":vmail:vmail::/home/a::userdb_quota_rule=*:storage=1G"})
     void ignoresDovecotsFieldsAfterAPlainPassword(String fields) throws IOException {
         UsersFile users = loadFile("a:{PLAIN}secret" + fields);
         assertThat(isAuthentic(users, "a", "secret")).isTrue();
         assertThat(isAuthentic(users, "a", "secret" + fields)).isFalse();
+    }
+
+    @Test
+    void keepsTheNumbersAfterAPlainPasswordsColons() throws IOException {
+        UsersFile users = loadFile("a:{PLAIN}at:12:30");
+        assertThat(isAuthentic(users, "a", "at:12:30")).isTrue();
+        assertThat(isAuthentic(users, "a", "at")).isFalse();
     }
 
     @Test

@@ -1,5 +1,9 @@
 package io.kopra.mailstore;
 
+import static io.kopra.mailstore.AccountProcedure.MAX_BATCH_MESSAGES;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -19,6 +23,7 @@ import io.kopra.mailstore.proto.Folder;
 import io.kopra.mailstore.proto.FolderPath;
 import io.kopra.mailstore.proto.FolderReference;
 import io.kopra.mailstore.proto.MessageChange;
+import io.kopra.mailstore.proto.MoveClaim;
 import io.kopra.mailstore.proto.RenameFolder;
 import io.kopra.mailstore.proto.StoreFlags;
 import io.kopra.mailstore.proto.StoredMessage;
@@ -29,11 +34,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /** One run of {@link AccountProcedure}. */
 final class AccountAction {
-    /** Keeps a call far below a node's default {@code procedure_timeout_millis}. */
-    static final int MAX_BATCH_MESSAGES = 1_000;
+    /** With 500 keywords of 128 characters each, these rows are below {@link Limits#MAX_READ_BYTES}. */
+    private static final int MAX_ROWS_PER_READ = 200;
 
     /** With the folder row, the changes of a batch fit in {@link Limits#MAX_RESULT_BYTES}. */
     private static final int MAX_BATCH_BYTES = Limits.MAX_RESULT_BYTES / 2;
@@ -75,11 +82,18 @@ final class AccountAction {
                                 call.getUidsList(),
                                 requiresDeletedFlag ? UidBlock::getDeleted : UidBlock::getPresent));
             }
+            case CLAIM_MESSAGES ->
+                updateFolder(
+                        FolderRights.READ + FolderRights.REMOVE_MESSAGES,
+                        folder -> claimMessages(folder, call.getClaimMessages()));
             case ACTION_NOT_SET -> {}
         }
         account.checkQuota(call.getQuotaBytes());
         account.flushRows();
         result.setResetToken(transaction.getResetToken());
+        if (call.getPrefersOneBatch()) {
+            PackedFlags.packFlags(result);
+        }
         if (result.getNextUid() == 0) {
             runFollowUpQueries();
         }
@@ -96,6 +110,19 @@ final class AccountAction {
         // A caller tries to create each ancestor of a new folder, and skips those that exist.
         if (Tables.getFolderName(transaction, reference.getPath()).getFolderId() == 0) {
             rights.requireCreateRight(transaction, reference.getPath());
+        }
+        if (call.getCreatesAncestors()) {
+            long ancestorId = reference.getId();
+            for (FolderPath ancestor : FolderPaths.listAncestors(reference.getPath())) {
+                boolean isAbsent = Tables.getFolderName(transaction, ancestor).getFolderId() == 0;
+                if (!isAbsent && !rights.equals(FolderRights.OWNER)) {
+                    // The caller has the right to create folders only below this one.
+                    break;
+                }
+                if (isAbsent && !FolderPaths.isInboxAlias(ancestor)) {
+                    account.createFolder(++ancestorId, ancestor);
+                }
+            }
         }
         return account.createFolder(reference.getId(), reference.getPath());
     }
@@ -123,6 +150,9 @@ final class AccountAction {
         for (Folder child : children) {
             String newName = rename.getNewPath().getName()
                     + child.getPath().getName().substring(oldPath.getName().length());
+            if (newName.length() > child.getPath().getName().length()) {
+                Limits.checkLimit("The length of a child's new name", newName.length(), FolderPaths.MAX_NAME_CHARS);
+            }
             account.renameFolder(
                     account.openFolder(
                             FolderReference.newBuilder().setId(child.getId()).build()),
@@ -163,6 +193,7 @@ final class AccountAction {
             if (!store.hasUnchangedSince() || change.getBefore().getModSeq() <= store.getUnchangedSince()) {
                 change.setAfter(folder.storeFlags(change.getBefore(), store));
             }
+            return true;
         });
     }
 
@@ -178,10 +209,12 @@ final class AccountAction {
             change.setAfter(target.addMessage(
                     rights.removeForbiddenFlags(targetRow, change.getBefore()), call.getWallMillis()));
             if (copy.getIsMove()) {
+                requireUnclaimed(change.getBefore());
                 source.removeMessage(change.getBefore());
             } else {
                 Contents.addReferences(transaction, change.getBefore(), 1);
             }
+            return true;
         });
         result.setFolder(target.getFolder());
     }
@@ -199,17 +232,43 @@ final class AccountAction {
 
     private void expungeMessages(FolderUpdate folder, List<UidInterval> uids, Function<UidBlock, ByteString> bitmap) {
         changeBatch(folder, uids, bitmap, change -> {
+            if (call.getExpungeMessages().getKeepsLastCopy()
+                    && Contents.countReferences(transaction, change.getBefore()) == 1) {
+                return false;
+            }
             folder.removeMessage(change.getBefore());
             Contents.addReferences(transaction, change.getBefore(), -1);
+            return true;
         });
     }
 
-    /** Passes {@code action} a change with {@code before} for each of the first messages in {@code uids} and {@code bitmap}. */
+    private void claimMessages(FolderUpdate folder, MoveClaim claim) {
+        changeBatch(folder, call.getUidsList(), UidBlock::getPresent, change -> {
+            StoredMessage.Builder message = change.getBefore().toBuilder();
+            if (claim.getExpiryMillis() != 0) {
+                requireUnclaimed(change.getBefore());
+                message.setMoveClaim(claim);
+            } else if (message.getMoveClaim().getTransferId() == claim.getTransferId()) {
+                message.clearMoveClaim();
+            }
+            Tables.MESSAGES.putRow(transaction, message.build());
+            return true;
+        });
+    }
+
+    private void requireUnclaimed(StoredMessage message) {
+        if (message.getMoveClaim().getExpiryMillis() > call.getWallMillis()) {
+            throw Refusal.MESSAGE_CLAIMED.createException(
+                    "Another session is moving the message with UID " + message.getUid());
+        }
+    }
+
+    /** Passes {@code action} a change with {@code before} for each of the first messages in {@code uids} and {@code bitmap}. The result omits a change for which it returns false. */
     private void changeBatch(
             FolderUpdate folder,
             List<UidInterval> uids,
             Function<UidBlock, ByteString> bitmap,
-            Consumer<MessageChange.Builder> action) {
+            Predicate<MessageChange.Builder> action) {
         if (uids.isEmpty()) {
             return;
         }
@@ -218,22 +277,32 @@ final class AccountAction {
         uids.forEach(interval -> uidSet.add(Range.closed(interval.getFirst(), interval.getLast())));
         UidInterval span =
                 uids.getFirst().toBuilder().setLast(uids.getLast().getLast()).build();
-        List<Key> keys = UidBlocks.streamUids(transaction, folderId, span, bitmap)
+        long[] presentUids = UidBlocks.streamUids(transaction, folderId, span, bitmap)
                 .filter(uidSet::contains)
+                .limit(Math.max(MAX_BATCH_MESSAGES + 1, call.getExpectedMessageCount()))
+                .toArray();
+        if (presentUids.length < call.getExpectedMessageCount()) {
+            throw Refusal.MESSAGE_EXPUNGED.createException("Another session has expunged some of the messages");
+        }
+        boolean isOneBatch = call.getPrefersOneBatch() && presentUids.length <= MAX_BATCH_MESSAGES;
+        List<Key> keys = LongStream.of(presentUids)
                 .limit(MAX_BATCH_MESSAGES + 1)
                 .mapToObj(uid -> Tables.MESSAGES.createKey(folderId, uid))
                 .toList();
+        int messageCount = 0;
         int batchBytes = 0;
-        for (ByteString value : transaction.getValues(keys)) {
+        for (ByteString value :
+                Iterables.concat(Lists.transform(Lists.partition(keys, MAX_ROWS_PER_READ), transaction::getValues))) {
             StoredMessage message =
                     Tables.MESSAGES.parseRow(Objects.requireNonNull(value, "An indexed message is absent"));
-            if (result.getChangesCount() == MAX_BATCH_MESSAGES || batchBytes > MAX_BATCH_BYTES) {
+            if (messageCount++ == MAX_BATCH_MESSAGES || (batchBytes > MAX_BATCH_BYTES && !isOneBatch)) {
                 result.setNextUid(message.getUid());
                 return;
             }
             MessageChange.Builder change = MessageChange.newBuilder().setBefore(message);
-            action.accept(change);
-            result.addChanges(change);
+            if (action.test(change)) {
+                result.addChanges(change);
+            }
             batchBytes += change.build().getSerializedSize();
         }
     }

@@ -12,6 +12,9 @@ import io.kopra.mailstore.proto.AccountResult;
 public final class AccountProcedure implements Procedure {
     public static final String NAME = "kopra.mail-server";
 
+    /** Keeps a call far below a node's default {@code procedure_timeout_millis}. */
+    public static final int MAX_BATCH_MESSAGES = 1_000;
+
     @Override
     public String getName() {
         return NAME;
@@ -25,7 +28,7 @@ public final class AccountProcedure implements Procedure {
     }
 
     public static AccountResult parseResult(ByteString result) {
-        return parseMessage(AccountResult.parser(), result);
+        return PackedFlags.unpackFlags(parseMessage(AccountResult.parser(), result));
     }
 
     private static <M> M parseMessage(Parser<M> parser, ByteString bytes) {

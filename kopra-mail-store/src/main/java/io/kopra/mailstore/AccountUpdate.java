@@ -27,7 +27,7 @@ final class AccountUpdate {
     private final Account storedAccount;
     private final Account.Builder account;
     private final Map<Long, FolderUpdate> foldersById = new LinkedHashMap<>();
-    private boolean createsInbox;
+    private boolean ignoresAttributeLimit;
 
     AccountUpdate(Transaction transaction, long wallMillis) {
         this.transaction = transaction;
@@ -87,7 +87,9 @@ final class AccountUpdate {
         Preconditions.checkArgument(folderId > 0, "folderId must be positive, but is %s", folderId);
         if (path.getName().equals(FolderPaths.INBOX)) {
             // Logins and deliveries need it, and a RENAME of release 0.6.0 may have left the account without one.
-            createsInbox = true;
+            ignoresAttributeLimit = true;
+        } else if (FolderPaths.isStaging(path)) {
+            ignoresAttributeLimit = true;
         } else {
             Limits.checkLimit("The number of folders", account.getFolderCount() + 1L, MAX_FOLDERS);
         }
@@ -134,7 +136,7 @@ final class AccountUpdate {
 
     void flushRows() {
         foldersById.values().forEach(FolderUpdate::flushRows);
-        if (!createsInbox) {
+        if (!ignoresAttributeLimit) {
             FolderAttributes.checkLimit(storedAccount, account);
         }
         if (!account.build().equals(storedAccount)) {
@@ -176,6 +178,13 @@ final class AccountUpdate {
     }
 
     private void releaseName(Folder folder) {
+        if (FolderPaths.isStaging(folder.getPath())) {
+            Tables.FOLDER_NAMES.deleteRow(
+                    transaction,
+                    folder.getPath().getNamespace(),
+                    folder.getPath().getName());
+            return;
+        }
         putName(folder.getPath(), FolderName.newBuilder().setReleasedUidValidity(folder.getUidValidity()));
     }
 

@@ -39,8 +39,7 @@ final class Contents {
     /** Adds {@code delta} to the reference count of the content of {@code message}, and deletes the content at 0. */
     static void addReferences(Transaction transaction, StoredMessage message, int delta) {
         long contentId = message.getContentId();
-        ContentUse use = Objects.requireNonNull(
-                Tables.CONTENT_USES.getRow(transaction, contentId), "The content of a message is absent");
+        ContentUse use = readUse(transaction, contentId);
         long referenceCount = use.getReferenceCount() + delta;
         if (referenceCount > 0) {
             Tables.CONTENT_USES.putRow(
@@ -55,5 +54,14 @@ final class Contents {
         } else {
             Tables.CONTENT_TAILS.deleteRow(transaction, contentId);
         }
+    }
+
+    static long countReferences(Transaction transaction, StoredMessage message) {
+        return readUse(transaction, message.getContentId()).getReferenceCount();
+    }
+
+    private static ContentUse readUse(Transaction transaction, long contentId) {
+        return Objects.requireNonNull(
+                Tables.CONTENT_USES.getRow(transaction, contentId), "The content of a message is absent");
     }
 }

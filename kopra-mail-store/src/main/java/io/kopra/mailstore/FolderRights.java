@@ -23,7 +23,7 @@ public record FolderRights(String grantee) {
     public static final String EXPUNGE = "e";
     public static final String ADMINISTER = "a";
 
-    private static final String LOOKUP = "l";
+    public static final String LOOKUP = "l";
     private static final String WRITE_FLAGS = "w";
     private static final String CREATE_FOLDER = "k";
     private static final String WRITE_DELETED = "t";
@@ -39,8 +39,10 @@ public record FolderRights(String grantee) {
                 : store.getFlagsList().stream().map(FolderRights::getFlagRight).collect(Collectors.joining());
     }
 
+    /** A staging folder needs none, because the commit that takes its messages checks those of the target. */
     public boolean hasRights(Folder folder, String rights) {
         return grantee.isEmpty()
+                || FolderPaths.isStaging(folder.getPath())
                 || CharMatcher.anyOf(Acls.computeRights(folder.getAclMap(), grantee))
                         .matchesAllOf(rights);
     }

@@ -9,7 +9,9 @@ import io.kopra.mailstore.proto.StoreFlags;
 import io.kopra.mailstore.proto.StoredMessage;
 import io.kopra.mailstore.proto.UidBlock;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,6 +31,9 @@ final class FolderUpdate {
     private final Folder.Builder folder;
     private final long modSeq;
     private final Map<Long, UidBlock.Builder> blocksByFirstUid = new TreeMap<>();
+
+    /** By keywords in lower case. It is filled at its first use. */
+    private final Map<String, String> spellingsByKeyword = new HashMap<>();
 
     FolderUpdate(Transaction transaction, Account.Builder account, Folder storedFolder) {
         this.transaction = transaction;
@@ -55,6 +60,7 @@ final class FolderUpdate {
                 .setUid(folder.getLastUid())
                 .setModSeq(modSeq)
                 .setSaveDateMillis(wallMillis)
+                .clearMoveClaim()
                 .clearFlags()
                 .addAllFlags(registerFlags(template.getFlagsList()))
                 .build();
@@ -140,10 +146,12 @@ final class FolderUpdate {
 
     /** Returns the folder's spelling of {@code keyword}. */
     private String registerKeyword(String keyword) {
-        for (String knownKeyword : folder.getKeywordsList()) {
-            if (knownKeyword.equalsIgnoreCase(keyword)) {
-                return knownKeyword;
-            }
+        if (spellingsByKeyword.isEmpty()) {
+            folder.getKeywordsList().forEach(known -> spellingsByKeyword.put(known.toLowerCase(Locale.ROOT), known));
+        }
+        String knownKeyword = spellingsByKeyword.putIfAbsent(keyword.toLowerCase(Locale.ROOT), keyword);
+        if (knownKeyword != null) {
+            return knownKeyword;
         }
         Limits.checkLimit("The number of keywords in the folder", folder.getKeywordsCount() + 1L, MAX_KEYWORDS);
         Limits.checkLimit("The length of a keyword", keyword.length(), MAX_KEYWORD_CHARS);

@@ -13,6 +13,12 @@ public enum Refusal {
     /** The ACL of a shared folder does not allow the command. */
     RIGHT_MISSING,
     OVER_QUOTA,
+
+    /** The call's UIDs have fewer messages than {@code expected_message_count}. */
+    MESSAGE_EXPUNGED,
+
+    /** A MOVE to another account has claimed one of the messages. */
+    MESSAGE_CLAIMED,
     /** A new UIDVALIDITY needs the group's token in {@code observed_reset_token}, and a later {@code wall_millis}. */
     TOO_EARLY;
 

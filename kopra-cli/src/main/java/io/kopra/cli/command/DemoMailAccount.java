@@ -30,14 +30,16 @@ record DemoMailAccount(KopraClient client, MailServer server, String password) i
         Path usersFile =
                 Files.writeString(cluster.getDirectory().resolve("mail-users"), ADDRESS + ":{PLAIN}" + password + "\n");
         InetSocketAddress freePort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        ClientConfig config = ClientConfig.loadFile(cluster.getClientConfigFile());
         MailServerOptions options = new MailServerOptions(
                 usersFile,
                 freePort,
                 null,
                 freePort,
                 null,
-                new MailServerOptions.Storage(MailServerOptions.Storage.DEFAULT_GROUP_PREFIX, 0, TIMEOUT));
-        KopraClient client = new KopraClient(ClientConfig.loadFile(cluster.getClientConfigFile()));
+                new MailServerOptions.Storage(
+                        MailServerOptions.Storage.DEFAULT_GROUP_PREFIX, 0, TIMEOUT, config.site()));
+        KopraClient client = new KopraClient(config);
         MailServer server = null;
         try {
             server = MailServer.startServer(client, options);

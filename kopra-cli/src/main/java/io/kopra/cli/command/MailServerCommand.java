@@ -114,7 +114,11 @@ public final class MailServerCommand implements KopraCommand {
                 imapsPort == null ? null : resolveAddress(imapHost, "--imaps-port", imapsPort),
                 resolveAddress(lmtpHost, "--lmtp-port", lmtpPort),
                 certificateFile == null || keyFile == null ? null : new MailServerOptions.Tls(certificateFile, keyFile),
-                new MailServerOptions.Storage(groupPrefix, (long) quotaMib << 20, connection.getTimeout()));
+                new MailServerOptions.Storage(
+                        groupPrefix,
+                        (long) quotaMib << 20,
+                        connection.getTimeout(),
+                        connection.loadConfig().site()));
     }
 
     private static InetSocketAddress resolveAddress(String host, String portOption, int port) {

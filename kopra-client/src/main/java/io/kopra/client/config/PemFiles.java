@@ -45,6 +45,16 @@ public final class PemFiles {
         }
     }
 
+    /** Throws unless the key belongs to {@code leaf}, which is from {@code certificateFile}. */
+    public static PrivateKey readMatchingKey(Path keyFile, X509Certificate leaf, Path certificateFile)
+            throws IOException {
+        PrivateKey key = readPrivateKey(keyFile);
+        if (!isMatchingPair(leaf, key)) {
+            throw new IOException("Certificate %s does not match the key in %s".formatted(certificateFile, keyFile));
+        }
+        return key;
+    }
+
     public static boolean isMatchingPair(X509Certificate certificate, PrivateKey key) {
         try {
             Signature signature =

@@ -52,11 +52,7 @@ public record TlsFiles(Path ca, Path certificate, Path key) {
 
     /** Throws unless the key belongs to {@code leaf}. BoringSSL would compare them only in each handshake. */
     public PrivateKey readMatchingKey(X509Certificate leaf) throws IOException {
-        PrivateKey privateKey = PemFiles.readPrivateKey(key);
-        if (!PemFiles.isMatchingPair(leaf, privateKey)) {
-            throw new IOException("Certificate %s does not match the key in %s".formatted(certificate, key));
-        }
-        return privateKey;
+        return PemFiles.readMatchingKey(key, leaf, certificate);
     }
 
     private static TlsFiles parseFiles(YamlNode tls) {

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  * Outside a command, every read is current, nothing is cached, and the methods are thread-safe.
  */
 public final class AccountGroup implements ReadTransaction {
+    private static final Logger LOGGER = Logger.getLogger(AccountGroup.class.getName());
+
     private final KopraClient client;
     private final String owner;
     private final String groupId;
@@ -68,6 +71,7 @@ public final class AccountGroup implements ReadTransaction {
     private List<Query> followUpQueries = List.of();
     private boolean hasCommitted;
     private boolean hasUnknownOutcome;
+    private boolean isPartlyApplied;
     private @Nullable KopraException failure;
 
     AccountGroup(KopraClient client, String owner, MailServerOptions.Storage storage) {
@@ -88,6 +92,7 @@ public final class AccountGroup implements ReadTransaction {
         followUpQueries = List.of();
         hasCommitted = false;
         hasUnknownOutcome = false;
+        isPartlyApplied = false;
         failure = null;
         expireReads();
     }
@@ -113,6 +118,15 @@ public final class AccountGroup implements ReadTransaction {
         return hasUnknownOutcome;
     }
 
+    /** Returns whether the command has committed some of its changes, but not all. */
+    boolean isPartlyApplied() {
+        return isPartlyApplied;
+    }
+
+    void setPartlyApplied(boolean isPartlyApplied) {
+        this.isPartlyApplied = isInCommand && isPartlyApplied;
+    }
+
     /** Returns the command's last failure other than a {@link Refusal}. */
     @Nullable
     KopraException getFailure() {
@@ -134,6 +148,15 @@ public final class AccountGroup implements ReadTransaction {
             }
             cache.addResults(queries, results);
         }
+    }
+
+    boolean hasAccountRow() {
+        ReadRequest request = ReadRequest.newBuilder()
+                .addQueries(Queries.createGetQuery(Tables.ACCOUNT))
+                .build();
+        return client.executeRead(groupId, request, storage.timeout())
+                .getResults(0)
+                .hasValue();
     }
 
     boolean isCached(Query query) {
@@ -161,6 +184,16 @@ public final class AccountGroup implements ReadTransaction {
         return result;
     }
 
+    /** Runs commits that no session can observe, so that their unknown outcome is not that of the command. */
+    void runCleanup(Runnable cleanup) {
+        boolean hadUnknownOutcome = hasUnknownOutcome;
+        try {
+            cleanup.run();
+        } finally {
+            hasUnknownOutcome = hadUnknownOutcome;
+        }
+    }
+
     /** Commits an optimistic transaction, for rare changes that involve no UIDs. */
     public void runTransaction(Consumer<Transaction> function) {
         requireCommitted(client.runTransaction(groupId, storage.timeout(), function));
@@ -177,7 +210,11 @@ public final class AccountGroup implements ReadTransaction {
     }
 
     StreamedValue uploadValue(InputStream input) throws IOException {
-        return client.uploadValue(groupId, input, storage.timeout());
+        try {
+            return client.uploadValue(groupId, input, storage.timeout());
+        } catch (KopraException exception) {
+            throw noteFailure(exception);
+        }
     }
 
     /** Deletes {@code upload} unless it is attached. If that fails, the upload expires. */
@@ -241,13 +278,27 @@ public final class AccountGroup implements ReadTransaction {
             }
             ReadRequest request = ReadRequest.newBuilder()
                     .addQueries(Queries.createGetQuery(Tables.ACCOUNT))
+                    .addQueries(Queries.createPrefixQuery(Tables.GRANTS))
                     .build();
             Response response = recordFailure(() -> client.executeRead(groupId, request, storage.timeout()));
+            if (!response.getResults(0).hasValue()
+                    && response.getResults(1).getRowsCount() > 0
+                    && !call.hasObservedResetToken()) {
+                moveHomeToOwnSite();
+            }
             // A return to position 0 needs a recovery or a restart of nodes, which itself takes over a second.
             if (response.getPosition() != 0 || call.hasObservedResetToken()) {
                 Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1_000 - System.currentTimeMillis() % 1_000));
             }
             call.setObservedResetToken(response.getResetToken());
+        }
+    }
+
+    /** Another user's SETACL has created the group, at that user's site. The account works with any home, so a failure is only logged. */
+    private void moveHomeToOwnSite() {
+        CommitOutcome outcome = client.setPlacement(groupId, storage.site(), List.of(), storage.timeout());
+        if (!(outcome instanceof CommitOutcome.Committed)) {
+            LOGGER.warning("Cannot move the home of %s to site %s: %s".formatted(groupId, storage.site(), outcome));
         }
     }
 
@@ -264,11 +315,15 @@ public final class AccountGroup implements ReadTransaction {
         try {
             return call.get();
         } catch (KopraException exception) {
-            if (isInCommand && exception.getError().getRefusalCode().isEmpty()) {
-                failure = exception;
-            }
-            throw exception;
+            throw noteFailure(exception);
         }
+    }
+
+    private KopraException noteFailure(KopraException exception) {
+        if (isInCommand && exception.getError().getRefusalCode().isEmpty()) {
+            failure = exception;
+        }
+        return exception;
     }
 
     private void setVersion(ReadVersion newVersion) {

@@ -5,50 +5,71 @@ import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.mailstore.AccountProcedure;
 import io.kopra.mailstore.Refusal;
 import io.kopra.mailstore.proto.AppendMessage;
+import io.kopra.mailstore.proto.CopyMessages;
 import io.kopra.mailstore.proto.FolderReference;
 import io.kopra.mailstore.proto.MessageChange;
+import io.kopra.mailstore.proto.MoveClaim;
 import io.kopra.mailstore.proto.StoredMessage;
 import io.kopra.mailstore.proto.UidInterval;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
-/** Copies or moves messages between two accounts, which are separate groups, with one commit for each message. */
+/**
+ * Copies or moves messages between two accounts, which are separate groups. Each copy is a commit to a staging folder, and one
+ * commit then moves the copies to the target folder. A copy that a session can see is never deleted.
+ */
 public record AccountTransfer(
         MailAccount source, FolderReference sourceFolder, MailAccount target, FolderReference targetFolder) {
+    /** Far above the time of the two commits that follow a claim. It delays other MOVEs if this server fails between them. */
+    private static final Duration CLAIM_DURATION = Duration.ofMinutes(2);
+
     /**
-     * Returns a change for each message, by ascending UID. If a copy fails, the earlier copies are deleted. A move deletes
-     * the originals last, so its failure can leave a message in both accounts, but never in neither.
+     * Returns a change for each message, by ascending UID. A move deletes the originals last, so its failure can leave a
+     * message in both accounts, but never in neither.
      */
-    public List<MessageChange> transferMessages(List<UidInterval> uids, boolean isMove) {
+    public List<MessageChange> transferMessages(MessageSet messages, boolean isMove) {
         source.folders().requireFolder(sourceFolder);
-        Iterable<StoredMessage> rows = Iterables.concat(
-                Lists.transform(uids, interval -> source.messages().iterateMessages(sourceFolder.getId(), interval)));
+        Iterable<StoredMessage> rows = Iterables.concat(Lists.transform(
+                messages.uids(), interval -> source.messages().iterateMessages(sourceFolder.getId(), interval)));
         Iterator<MessageContents.LoadedMessage> originals =
                 source.contents().loadMessages(rows.iterator(), /* includesBody= */ true);
-        List<MessageChange> changes = new ArrayList<>();
+        StagingFolders stagingFolders = new StagingFolders(target.group());
+        stagingFolders.deleteAbandonedFolders();
+        FolderReference staging = stagingFolders.createFolder();
+        List<MessageChange> published = new ArrayList<>();
         try {
-            originals.forEachRemaining(original -> changes.add(copyMessage(original)));
-
-            if (isMove) {
-                verifyCopies(changes);
+            List<MessageChange> staged = new ArrayList<>();
+            originals.forEachRemaining(original -> staged.add(copyMessage(original, staging)));
+            if (staged.size() < messages.expectedCount()) {
+                throw Refusal.MESSAGE_EXPUNGED.createException("Another session has expunged some of the messages");
             }
+            if (isMove) {
+                verifyCopies(staged);
+                for (List<MessageChange> batch : Lists.partition(staged, AccountProcedure.MAX_BATCH_MESSAGES)) {
+                    moveBatch(staging, batch, messages.expectedCount() != 0, published);
+                }
+            } else {
+                publishCopies(staging, staged, published);
+            }
+            return published;
         } catch (RuntimeException exception) {
-            deleteCopies(changes);
+            source.group().setPartlyApplied(!published.isEmpty());
             throw exception;
+        } finally {
+            stagingFolders.deleteFolder(staging.getId());
         }
-        return isMove && !changes.isEmpty() ? deleteOriginals(changes) : changes;
     }
 
     /** Throws unless each original that still exists has a stored copy with the same checksum. */
@@ -69,59 +90,60 @@ public record AccountTransfer(
         }
     }
 
-    /** Throws if another session has removed an original. That session may rely on the copy, which therefore stays. */
-    private List<MessageChange> deleteOriginals(List<MessageChange> changes) {
-        Set<Long> deletedUids = new HashSet<>();
-        Predicate<MessageChange> isMoved =
-                change -> deletedUids.contains(change.getBefore().getUid());
+    /** The claim decides which of two concurrent moves gets a message. */
+    private void moveBatch(
+            FolderReference staging, List<MessageChange> batch, boolean requiresAll, List<MessageChange> published) {
+        MoveClaim claim = MoveClaim.newBuilder()
+                .setTransferId(staging.getId())
+                .setExpiryMillis(System.currentTimeMillis() + CLAIM_DURATION.toMillis())
+                .build();
+        MessageSet originals =
+                new MessageSet(collectUids(batch, MessageChange::getBefore), requiresAll ? batch.size() : 0);
+        Set<Long> claimedUids = source.messages().claimMessages(sourceFolder, originals, claim);
+        List<MessageChange> claimed = batch.stream()
+                .filter(change -> claimedUids.contains(change.getBefore().getUid()))
+                .toList();
+        List<UidInterval> uids = collectUids(claimed, MessageChange::getBefore);
         try {
-            source.messages()
-                    .expungeMessages(
-                            sourceFolder,
-                            collectUids(changes, MessageChange::getBefore),
-                            /* requiresDeletedFlag= */ false,
-                            change -> deletedUids.add(change.getBefore().getUid()));
+            publishCopies(staging, claimed, published);
         } catch (KopraException exception) {
-            // Only these refusals, both of a revoked right, show that the batch has failed in an unchanged folder.
-            if (Refusal.RIGHT_MISSING.isCauseOf(exception) || Refusal.FOLDER_NOT_FOUND.isCauseOf(exception)) {
-                deleteCopies(changes.stream().filter(isMoved.negate()).toList());
+            if (!target.group().hasUnknownOutcome()) {
+                source.group().runCleanup(() -> source.messages().releaseClaim(sourceFolder, uids, claim));
             }
             throw exception;
         }
-        if (deletedUids.size() < changes.size()) {
-            throw new KopraException(
-                    ErrorCode.UNAVAILABLE,
-                    "Another session has moved or expunged %d of the messages meanwhile; the target folder has their copies too"
-                            .formatted(changes.size() - deletedUids.size()));
-        }
-        return changes;
+        source.messages()
+                .expungeMessages(
+                        sourceFolder.toBuilder().clearPath().build(), uids, /* requiresDeletedFlag= */ false, _ -> {});
     }
 
-    private MessageChange copyMessage(MessageContents.LoadedMessage original) {
+    /** Moves the copies of {@code staged} to the target folder, and adds their changes to {@code published}. */
+    private void publishCopies(FolderReference staging, List<MessageChange> staged, List<MessageChange> published) {
+        Iterator<MessageChange> changes = staged.iterator();
+        target.messages()
+                .copyMessages(
+                        staging,
+                        new MessageSet(collectUids(staged, MessageChange::getAfter), staged.size()),
+                        CopyMessages.newBuilder()
+                                .setTarget(targetFolder)
+                                .setIsMove(true)
+                                .build(),
+                        move -> published.add(changes.next().toBuilder()
+                                .setAfter(move.getAfter())
+                                .build()));
+    }
+
+    private MessageChange copyMessage(MessageContents.LoadedMessage original, FolderReference staging) {
         AppendMessage.Builder append =
                 AppendMessage.newBuilder().setMessage(original.message()).setHead(original.head());
         try (InputStream input = original.bytes().getInputStream()) {
             return MessageChange.newBuilder()
                     .setBefore(original.message())
-                    .setAfter(Objects.requireNonNull(target.contents().appendMessage(targetFolder, append, input)))
+                    .setAfter(Objects.requireNonNull(target.contents().appendMessage(staging, append, input)))
                     .build();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
-    }
-
-    /** Keeps a copy whose original is gone, since it may be the only one. */
-    private void deleteCopies(List<MessageChange> changes) {
-        Set<Long> remainingUids = new HashSet<>();
-        for (UidInterval interval : collectUids(changes, MessageChange::getBefore)) {
-            source.messages()
-                    .iterateMessages(sourceFolder.getId(), interval)
-                    .forEach(original -> remainingUids.add(original.getUid()));
-        }
-        List<MessageChange> undoneChanges = changes.stream()
-                .filter(change -> remainingUids.contains(change.getBefore().getUid()))
-                .toList();
-        target.messages().deleteCopies(targetFolder, collectUids(undoneChanges, MessageChange::getAfter));
     }
 
     private static List<UidInterval> collectUids(

@@ -85,7 +85,9 @@ public final class Folders {
 
     public List<Folder> listFolders() {
         group.prefetchRows(List.of(ALL_FOLDERS));
-        List<Folder> folders = Tables.FOLDERS.readRows(group, Selection.ALL);
+        List<Folder> folders = Tables.FOLDERS.readRows(group, Selection.ALL).stream()
+                .filter(folder -> !FolderPaths.isStaging(folder.getPath()))
+                .toList();
         knownFolders.clear();
         folders.forEach(this::rememberFolder);
         return folders;
@@ -115,15 +117,11 @@ public final class Folders {
         }
     }
 
-    public Folder createFolder(FolderPath path) {
-        AccountCall.Builder call = AccountCall.newBuilder().setCreatesFolder(true);
+    public Folder createFolder(FolderPath path, boolean createsAncestors) {
+        AccountCall.Builder call =
+                AccountCall.newBuilder().setCreatesFolder(true).setCreatesAncestors(createsAncestors);
         call.getFolderBuilder().setId(generateFolderId()).setPath(path);
         return rememberFolder(group.callProcedure(call).getFolder());
-    }
-
-    /** Returns whether a creation of {@code path} can be skipped while speculating. */
-    public boolean isAssumedToExist(FolderPath path) {
-        return isSpeculating && knownFolders.containsKey(path);
     }
 
     public void renameFolder(FolderReference folder, RenameFolder rename) {
@@ -139,8 +137,10 @@ public final class Folders {
         AccountCall.Builder call = AccountCall.newBuilder().setDeletesFolder(true);
         AccountResult result = group.callProcedure(call.setFolder(folder));
         while (result.getNextUid() != 0) {
+            group.setPartlyApplied(true);
             result = group.callProcedure(call.setFolder(createReference(result.getFolder())));
         }
+        group.setPartlyApplied(false);
         forgetFolder(result.getFolder().getId());
         return result.getFolder();
     }

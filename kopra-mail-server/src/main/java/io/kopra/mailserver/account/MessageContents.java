@@ -1,7 +1,6 @@
 package io.kopra.mailserver.account;
 
 import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterators;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -29,8 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.apache.james.mailbox.model.ByteContent;
 import org.apache.james.mailbox.model.Content;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +50,6 @@ public final class MessageContents {
     MessageContents(AccountGroup group) {
         this.group = group;
     }
-
-    private Consumer<LoadedMessage> loadListener = _ -> {};
 
     /** A message with its head, and with {@code bytes} that extend at least to the end of its header. */
     public record LoadedMessage(StoredMessage message, ContentHead head, Content bytes) {}
@@ -88,16 +83,6 @@ public final class MessageContents {
         }
     }
 
-    /** Passes each message that {@link #loadMessages} returns during {@code action} to {@code listener}. */
-    public <T> T callWithListener(Consumer<LoadedMessage> listener, Supplier<T> action) {
-        loadListener = listener;
-        try {
-            return action.get();
-        } finally {
-            loadListener = _ -> {};
-        }
-    }
-
     /** Caches the rows that {@link #loadMessages} reads first. */
     public void prefetchContents(Iterator<StoredMessage> messages, boolean includesBody) {
         group.prefetchRows(listKeys(takeBatch(messages, includesBody), includesBody).stream()
@@ -107,36 +92,6 @@ public final class MessageContents {
 
     /** Reads a batch of contents at a time, and omits a message that has been expunged since its row was read. */
     public Iterator<LoadedMessage> loadMessages(Iterator<StoredMessage> messages, boolean includesBody) {
-        return Iterators.transform(loadBatches(messages, includesBody), loaded -> {
-            loadListener.accept(loaded);
-            return loaded;
-        });
-    }
-
-    /** Returns the SHA-256 of the stored bytes of each of {@code messages} that still has a content, by UID. It uses no spool. */
-    Map<Long, HashCode> computeChecksums(List<StoredMessage> messages) {
-        Map<Long, HashCode> checksums = new HashMap<>();
-        loadBatches(messages.iterator(), /* includesBody= */ true).forEachRemaining(loaded -> {
-            Hasher hasher = Hashing.sha256().newHasher();
-            if (loaded.bytes() instanceof StreamedContent content) {
-                hasher.putBytes(loaded.head().getData().asReadOnlyByteBuffer());
-                if (!Download.forEachChunk(
-                        group, content.tail, chunk -> hasher.putBytes(chunk.asReadOnlyByteBuffer()))) {
-                    return;
-                }
-            } else {
-                try (InputStream input = loaded.bytes().getInputStream()) {
-                    hasher.putBytes(input.readAllBytes());
-                } catch (IOException exception) {
-                    throw new UncheckedIOException(exception);
-                }
-            }
-            checksums.put(loaded.message().getUid(), hasher.hash());
-        });
-        return checksums;
-    }
-
-    private Iterator<LoadedMessage> loadBatches(Iterator<StoredMessage> messages, boolean includesBody) {
         return new AbstractIterator<>() {
             private Iterator<StoredMessage> batch = Collections.emptyIterator();
             private final Map<Key, ByteString> values = new HashMap<>();
@@ -168,6 +123,29 @@ public final class MessageContents {
                 }
             }
         };
+    }
+
+    /** Returns the SHA-256 of the stored bytes of each of {@code messages} that still has a content, by UID. It uses no spool. */
+    Map<Long, HashCode> computeChecksums(List<StoredMessage> messages) {
+        Map<Long, HashCode> checksums = new HashMap<>();
+        loadMessages(messages.iterator(), /* includesBody= */ true).forEachRemaining(loaded -> {
+            Hasher hasher = Hashing.sha256().newHasher();
+            if (loaded.bytes() instanceof StreamedContent content) {
+                hasher.putBytes(loaded.head().getData().asReadOnlyByteBuffer());
+                if (!Download.forEachChunk(
+                        group, content.tail, chunk -> hasher.putBytes(chunk.asReadOnlyByteBuffer()))) {
+                    return;
+                }
+            } else {
+                try (InputStream input = loaded.bytes().getInputStream()) {
+                    hasher.putBytes(input.readAllBytes());
+                } catch (IOException exception) {
+                    throw new UncheckedIOException(exception);
+                }
+            }
+            checksums.put(loaded.message().getUid(), hasher.hash());
+        });
+        return checksums;
     }
 
     /** Frees the memory and the file of the last large message. */

@@ -1,9 +1,11 @@
 package io.kopra.mailserver.account;
 
 import io.kopra.api.KopraException;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Query;
 import io.kopra.api.table.Selection;
 import io.kopra.mailstore.FolderRights;
+import io.kopra.mailstore.Refusal;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.UidBlocks;
 import io.kopra.mailstore.proto.AccountCall;
@@ -13,11 +15,15 @@ import io.kopra.mailstore.proto.ExpungeMessages;
 import io.kopra.mailstore.proto.Folder;
 import io.kopra.mailstore.proto.FolderReference;
 import io.kopra.mailstore.proto.MessageChange;
+import io.kopra.mailstore.proto.MoveClaim;
 import io.kopra.mailstore.proto.StoreFlags;
 import io.kopra.mailstore.proto.StoredMessage;
 import io.kopra.mailstore.proto.UidInterval;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Reads and changes the message rows of an account. A change of many messages is one commit for each batch. */
@@ -37,7 +43,7 @@ public record Messages(AccountGroup group) {
 
     public void storeFlags(
             FolderReference folder, List<UidInterval> uids, StoreFlags store, Consumer<MessageChange> consumer) {
-        runBatches(AccountCall.newBuilder().setFolder(folder).setStoreFlags(store), uids, consumer);
+        runBatches(createFirstCall(folder).setStoreFlags(store), uids, consumer);
     }
 
     public void expungeMessages(
@@ -45,16 +51,18 @@ public record Messages(AccountGroup group) {
             List<UidInterval> uids,
             boolean requiresDeletedFlag,
             Consumer<MessageChange> consumer) {
-        AccountCall.Builder call = AccountCall.newBuilder().setFolder(folder);
+        AccountCall.Builder call = createFirstCall(folder);
         call.getExpungeMessagesBuilder().setRequiresDeletedFlag(requiresDeletedFlag);
         runBatches(call, uids, consumer);
     }
 
     /** Returns the target folder. If a later batch of a copy is refused, the earlier copies are deleted, as RFC 3501 requires. */
     public Folder copyMessages(
-            FolderReference source, List<UidInterval> uids, CopyMessages copy, Consumer<MessageChange> consumer) {
-        AccountCall.Builder call = AccountCall.newBuilder().setFolder(source).setCopyMessages(copy);
-        AccountResult firstBatch = group.callProcedure(call.addAllUids(uids));
+            FolderReference source, MessageSet messages, CopyMessages copy, Consumer<MessageChange> consumer) {
+        List<UidInterval> uids = messages.uids();
+        AccountCall.Builder call = createFirstCall(source).setCopyMessages(copy);
+        AccountResult firstBatch =
+                group.callProcedure(call.addAllUids(uids).setExpectedMessageCount(messages.expectedCount()));
         Folder target = firstBatch.getFolder();
         LongStream.Builder targetUids = LongStream.builder();
         Consumer<MessageChange> recorder =
@@ -64,6 +72,8 @@ public record Messages(AccountGroup group) {
             return target;
         }
         FolderReference targetReference = Folders.createReference(target);
+        group.setPartlyApplied(true);
+        call.clearPrefersOneBatch().clearExpectedMessageCount();
         call.getCopyMessagesBuilder().setTarget(targetReference).clearCreatesTarget();
         // A copy into the source folder must not reach its own copies.
         long lastUid = target.getId() == source.getId()
@@ -74,20 +84,55 @@ public record Messages(AccountGroup group) {
             return target;
         } catch (KopraException exception) {
             if (!copy.getIsMove()) {
-                deleteCopies(targetReference, UidIntervals.collectUids(targetUids.build()));
+                deleteCopies(targetReference, targetUids.build().toArray());
             }
             throw exception;
         }
     }
 
-    /** Undoes copies that this command has made, which needs no right, and follows a renamed folder. */
-    void deleteCopies(FolderReference folder, List<UidInterval> uids) {
-        if (!uids.isEmpty()) {
-            AccountCall.Builder call = AccountCall.newBuilder()
-                    .setFolder(folder.toBuilder().clearPath())
-                    .setExpungeMessages(ExpungeMessages.getDefaultInstance());
-            runBatches(call, FolderRights.OWNER, uids, _ -> {});
+    /**
+     * Claims the messages of {@code messages} that exist, which are at most one batch, and returns their UIDs.
+     *
+     * @throws KopraException with {@link Refusal#MESSAGE_CLAIMED} if another transfer has claimed one
+     */
+    Set<Long> claimMessages(FolderReference folder, MessageSet messages, MoveClaim claim) {
+        AccountResult result = group.callProcedure(createFirstCall(folder)
+                .addAllUids(messages.uids())
+                .setExpectedMessageCount(messages.expectedCount())
+                .setClaimMessages(claim));
+        if (!result.hasFolder()) {
+            throw new KopraException(
+                    ErrorCode.UNAVAILABLE, "A MOVE between accounts requires an upgrade of the nodes of release 0.6.0");
         }
+        return result.getChangesList().stream()
+                .map(change -> change.getBefore().getUid())
+                .collect(Collectors.toSet());
+    }
+
+    /** Needs no right, and follows a renamed folder. */
+    void releaseClaim(FolderReference folder, List<UidInterval> uids, MoveClaim claim) {
+        group.callProcedure(
+                createFirstCall(folder.toBuilder().clearPath().build())
+                        .addAllUids(uids)
+                        .setClaimMessages(claim.toBuilder().clearExpiryMillis()),
+                FolderRights.OWNER);
+    }
+
+    /**
+     * Undoes copies that this command has made, which needs no right, and follows a renamed folder. A copy stays if
+     * another session has expunged its original meanwhile.
+     */
+    private void deleteCopies(FolderReference folder, long[] uids) {
+        AccountCall.Builder call = AccountCall.newBuilder()
+                .setFolder(folder.toBuilder().clearPath())
+                .setExpungeMessages(ExpungeMessages.newBuilder().setKeepsLastCopy(true));
+        List<MessageChange> deletions = new ArrayList<>();
+        runBatches(call, FolderRights.OWNER, UidIntervals.collectUids(LongStream.of(uids)), deletions::add);
+        group.setPartlyApplied(deletions.size() < uids.length);
+    }
+
+    private static AccountCall.Builder createFirstCall(FolderReference folder) {
+        return AccountCall.newBuilder().setFolder(folder).setPrefersOneBatch(true);
     }
 
     private void runBatches(AccountCall.Builder call, List<UidInterval> uids, Consumer<MessageChange> consumer) {
@@ -101,6 +146,8 @@ public record Messages(AccountGroup group) {
                     call.clearUids().addAllUids(UidIntervals.clipIntervals(uids, nextUid, UidBlocks.MAX_UID)), rights);
             result.getChangesList().forEach(consumer);
             nextUid = result.getNextUid();
+            group.setPartlyApplied(nextUid != 0);
+            call.clearPrefersOneBatch();
         }
     }
 }

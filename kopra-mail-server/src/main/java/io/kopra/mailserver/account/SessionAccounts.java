@@ -1,14 +1,14 @@
 package io.kopra.mailserver.account;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
 import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
 import io.kopra.client.KopraClient;
 import io.kopra.mailstore.launch.MailServerOptions;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The accounts that one session uses: its user's, and those of the owners of shared folders. */
@@ -16,7 +16,6 @@ public final class SessionAccounts implements AutoCloseable {
     private final KopraClient client;
     private final MailServerOptions.Storage storage;
     private final Map<String, MailAccount> accountsByOwner = new ConcurrentHashMap<>();
-    private final List<MailAccount> separateAccounts = new CopyOnWriteArrayList<>();
 
     /** Null outside a command. */
     private @Nullable String commandUser;
@@ -35,12 +34,12 @@ public final class SessionAccounts implements AutoCloseable {
         return account;
     }
 
-    /** Returns an account with a cache of its own, for another thread that the command joins. */
-    public MailAccount openSeparateAccount(String owner) {
-        MailAccount account = MailAccount.openAccount(client, owner, storage);
-        account.group().beginCommand(Objects.requireNonNull(commandUser, "No command has begun"));
-        separateAccounts.add(account);
-        return account;
+    /** Returns whether {@code address}, which may be any text, has had a login or a delivery. */
+    public boolean hasAccount(String address) {
+        return CharMatcher.inRange('!', '~').matchesAllOf(address)
+                && (storage.groupPrefix() + address).getBytes(UTF_8).length <= Limits.MAX_GROUP_ID_BYTES
+                && !address.isEmpty()
+                && getAccount(address).group().hasAccountRow();
     }
 
     /** Returns 0 for no limit. */
@@ -56,7 +55,7 @@ public final class SessionAccounts implements AutoCloseable {
     /** Keeps only the account of {@code user}. */
     public void endCommand(@Nullable String user) {
         commandUser = null;
-        separateAccounts.clear();
+
         accountsByOwner.forEach((owner, account) -> {
             account.group().endCommand();
             account.folders().endSpeculation();
@@ -69,8 +68,14 @@ public final class SessionAccounts implements AutoCloseable {
 
     /** Returns whether a commit of this command may or may not have taken effect. */
     public boolean hasUnknownOutcome() {
-        return Stream.concat(accountsByOwner.values().stream(), separateAccounts.stream())
+        return accountsByOwner.values().stream()
                 .anyMatch(account -> account.group().hasUnknownOutcome());
+    }
+
+    /** Returns whether this command has failed between two of its commits. */
+    public boolean isPartlyApplied() {
+        return accountsByOwner.values().stream()
+                .anyMatch(account -> account.group().isPartlyApplied());
     }
 
     /** Throws a failed read or commit of this command, which James may have caught. */
@@ -78,6 +83,8 @@ public final class SessionAccounts implements AutoCloseable {
         for (MailAccount account : accountsByOwner.values()) {
             KopraException failure = account.group().getFailure();
             if (failure != null) {
+                // James reads or commits again after the commit of some commands, such as UNSUBSCRIBE.
+                account.group().setPartlyApplied(account.group().hasCommitted());
                 throw failure;
             }
         }

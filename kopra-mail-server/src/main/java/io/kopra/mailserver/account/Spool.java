@@ -1,6 +1,7 @@
 package io.kopra.mailserver.account;
 
 import com.google.common.primitives.Bytes;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -67,13 +68,24 @@ public final class Spool extends OutputStream implements Content {
     /** Returns a stream that needs no closing, and is valid until this spool is closed. */
     @Override
     public InputStream getInputStream() {
-        return openStream(() -> {});
+        // James reads a message with LF line ends one byte at a time.
+        return new BufferedInputStream(openStream(() -> {}));
     }
 
     /** At the end of the bytes, the stream runs {@code extender}, which may write more. */
     InputStream openStream(Runnable extender) {
         return new InputStream() {
             private long position;
+
+            @Override
+            public long skip(long byteCount) {
+                if (position == size() && byteCount > 0) {
+                    extender.run();
+                }
+                long skippedBytes = Math.clamp(byteCount, 0, size() - position);
+                position += skippedBytes;
+                return skippedBytes;
+            }
 
             @Override
             public int read() throws IOException {

@@ -17,6 +17,7 @@ import org.apache.james.imap.api.process.ImapProcessor;
 import org.apache.james.imap.main.DeniedAccessOnSharedMailboxException;
 import org.apache.james.imap.main.PathConverter;
 import org.apache.james.imap.processor.EnableProcessor;
+import org.apache.james.mailbox.SubscriptionManager;
 import org.apache.james.mailbox.model.MailboxPath;
 import org.jspecify.annotations.Nullable;
 import reactor.core.publisher.Mono;
@@ -28,6 +29,7 @@ record CommandContext(
         SocketSession session,
         ResponseWriter writer,
         SessionAccounts accounts,
+        SubscriptionManager subscriptions,
         ImapProcessor processor,
         BooleanSupplier isLoginRevoked) {
     static final String LOGIN_REVOKED = "The user has been removed, or has another password";

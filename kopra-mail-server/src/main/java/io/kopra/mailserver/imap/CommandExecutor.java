@@ -7,6 +7,7 @@ import io.kopra.mailserver.account.AccountGroup;
 import io.kopra.mailserver.account.MailAccount;
 import io.kopra.mailserver.account.Messages;
 import io.kopra.mailserver.account.Queries;
+import io.kopra.mailserver.account.StagingFolders;
 import io.kopra.mailserver.james.Conversions;
 import io.kopra.mailserver.james.KopraMailboxId;
 import io.kopra.mailstore.FolderRights;
@@ -34,12 +35,9 @@ import org.apache.james.imap.message.request.CreateRequest;
 import org.apache.james.imap.message.request.DeleteRequest;
 import org.apache.james.imap.message.request.ExamineRequest;
 import org.apache.james.imap.message.request.ExpungeRequest;
-import org.apache.james.imap.message.request.FetchRequest;
 import org.apache.james.imap.message.request.GetQuotaRootRequest;
 import org.apache.james.imap.message.request.IdleRequest;
-import org.apache.james.imap.message.request.ListRequest;
 import org.apache.james.imap.message.request.LogoutRequest;
-import org.apache.james.imap.message.request.LsubRequest;
 import org.apache.james.imap.message.request.MoveRequest;
 import org.apache.james.imap.message.request.RenameRequest;
 import org.apache.james.imap.message.request.ReplaceRequest;
@@ -84,6 +82,8 @@ final class CommandExecutor {
             if (context.accounts().hasUnknownOutcome()) {
                 // NO would state that the command had no effect.
                 response = Responses.createBye("The outcome of the command is unknown");
+            } else if (context.accounts().isPartlyApplied()) {
+                response = Responses.createBye("The command failed after it had made some of its changes");
             }
             context.writer().respond(response);
             if (response.getServerResponseType() == StatusResponse.Type.BYE) {
@@ -124,6 +124,11 @@ final class CommandExecutor {
             }
             return Responses.createNo(request.getTag(), "CANNOT", "A folder name or another argument is malformed");
         } catch (KopraException exception) {
+            if (selected != null && Refusal.MESSAGE_EXPUNGED.isCauseOf(exception)) {
+                // The client can then repeat the command with valid numbers.
+                synchronizeIfAvailable(selected);
+                selected.reportChanges(/* allowsExpunges= */ true);
+            }
             return Refusal.FOLDER_CHANGED.isCauseOf(exception)
                     ? Responses.createBye(exception.getError().getMessage())
                     : Responses.describeFailure(request, exception);
@@ -134,7 +139,7 @@ final class CommandExecutor {
             throws IOException, MessageRangeException {
         MessageCommands commands = new MessageCommands(context, folder);
         return switch (request) {
-            case FetchRequest fetch -> new FetchCommand(context, folder, fetch).fetchMessages();
+            case FetchItemsRequest fetch -> new FetchCommand(context, folder, fetch).fetchMessages();
             case UnselectRequest _ -> unselectFolder(request);
             case CloseRequest _ -> {
                 if (!folder.isReadOnly() && folder.hasRights(FolderRights.EXPUNGE)) {
@@ -148,14 +153,13 @@ final class CommandExecutor {
             case StoreRequest store -> commands.storeFlags(store);
             case ExpungeRequest expunge -> commands.expungeMessages(expunge);
             case AbstractMessageRangeRequest copy -> commands.copyMessages(copy);
-            case SearchRequest _ ->
-                runAfterPrefetch(
-                        request,
-                        List.of(
-                                Queries.createPrefixQuery(
-                                        Tables.UID_BLOCKS, folder.getReference().getId()),
-                                Messages.createRangeQuery(
-                                        folder.getReference().getId(), UidBlocks.ALL_UIDS, Limits.DEFAULT_PAGE_ROWS)));
+            case SearchRequest _ -> {
+                long folderId = folder.getReference().getId();
+                prefetchRows(List.of(
+                        Queries.createPrefixQuery(Tables.UID_BLOCKS, folderId),
+                        Messages.createRangeQuery(folderId, UidBlocks.ALL_UIDS, Limits.DEFAULT_PAGE_ROWS)));
+                yield context.runJamesProcessor(request, new SearchModSeqs(folder)::correctResponse);
+            }
             default -> runAccountCommand(request);
         };
     }
@@ -166,21 +170,21 @@ final class CommandExecutor {
             case IdleRequest _ -> new IdleCommand(context).runUntilDone(request, selected);
             case AppendRequest append
             when context.findOwnPath(append.getMailboxName()) != null -> runSpeculatively(request);
-            case CreateRequest create
-            when context.findOwnPath(create.getMailboxName()) != null -> runSpeculatively(request);
+            case CreateRequest create -> new FolderCommands(context).createFolder(create);
             case SubscribeRequest _, UnsubscribeRequest _ -> runSpeculatively(request);
             case StatusRequest status -> runAfterPrefetch(request, predictFolderQueries(status.getMailboxName()));
             case GetQuotaRootRequest quota -> runAfterPrefetch(request, predictFolderQueries(quota.getMailboxName()));
             case RenameRequest rename -> new FolderCommands(context).renameFolder(rename, selected);
             case DeleteRequest delete
             when isOwnFolderOtherThanInbox(delete.getMailboxName()) -> new FolderCommands(context).deleteFolder(delete);
-            case ListRequest _, LsubRequest _ -> {
+            case ListNamesRequest list -> {
                 prefetchRows(List.of(
                         Queries.createPrefixQuery(Tables.FOLDERS),
                         Queries.createPrefixQuery(Tables.SUBSCRIPTIONS),
                         Queries.createPrefixQuery(Tables.GRANTS)));
                 context.getOwnAccount().folders().renameInboxAliases();
-                yield context.runJamesProcessor(request);
+                new StagingFolders(context.getOwnAccount().group()).deleteAbandonedFolders();
+                yield new ListCommand(context, list).listNames();
             }
             case ReplaceRequest _ ->
                 Responses.STATUS.taggedBad(request.getTag(), null, HumanReadableText.UNKNOWN_COMMAND);
@@ -289,18 +293,22 @@ final class CommandExecutor {
             group.expireReads();
         }
         if (group.hasCommitted() || folder.isBehindSentModSeq()) {
-            try {
-                folder.synchronizeFolder();
-            } catch (KopraException _) {
-                // The client must learn that its command succeeded. The next command synchronizes again.
-            }
+            synchronizeIfAvailable(folder);
         }
         folder.reportChanges(
                 switch (request) {
-                    case FetchRequest fetch -> fetch.isUseUids();
+                    case FetchItemsRequest fetch -> fetch.areUids();
                     case StoreRequest store -> store.isUseUids();
                     case SearchRequest search -> search.isUseUids();
                     default -> true;
                 });
+    }
+
+    private static void synchronizeIfAvailable(SelectedFolder folder) {
+        try {
+            folder.synchronizeFolder();
+        } catch (KopraException _) {
+            // The client must learn the outcome of its command. The next command synchronizes again.
+        }
     }
 }

@@ -1,6 +1,7 @@
 package io.kopra.mailserver.imap;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
@@ -8,148 +9,169 @@ import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.table.Selection;
 import io.kopra.mailserver.account.MailAccount;
+import io.kopra.mailserver.account.MessageContents.LoadedMessage;
 import io.kopra.mailserver.account.Messages;
 import io.kopra.mailserver.account.UidIntervals;
-import io.kopra.mailserver.james.Conversions;
+import io.kopra.mailserver.imap.FetchItemsRequest.Item;
 import io.kopra.mailstore.FlagNames;
 import io.kopra.mailstore.FolderRights;
 import io.kopra.mailstore.Tables;
-import io.kopra.mailstore.UidBlocks;
-import io.kopra.mailstore.proto.FolderReference;
+import io.kopra.mailstore.proto.ContentHead;
 import io.kopra.mailstore.proto.StoreFlags;
 import io.kopra.mailstore.proto.StoredMessage;
 import io.kopra.mailstore.proto.UidInterval;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Stream;
-import org.apache.james.imap.api.message.BodyFetchElement;
-import org.apache.james.imap.api.message.FetchData;
-import org.apache.james.imap.api.message.SectionType;
+import java.util.Optional;
 import org.apache.james.imap.api.message.response.StatusResponse;
-import org.apache.james.imap.message.request.FetchRequest;
-import org.apache.james.imap.message.response.FetchResponse;
-import org.apache.james.mailbox.MessageUid;
-import org.apache.james.mailbox.ModSeq;
+import org.apache.james.mailbox.exception.MailboxException;
 import org.apache.james.mailbox.exception.MessageRangeException;
-import org.jspecify.annotations.Nullable;
+import org.apache.james.mailbox.model.ByteContent;
 
 /**
- * Prepares James's FETCH: one request reads the folder's changes and the first message rows, and another their contents.
- * One commit sets {@code \Seen} on all messages meanwhile, where James would commit after reading each.
+ * FETCH. One request reads the folder's changes and the first message rows, and another their contents. One commit sets
+ * {@code \Seen} after the connection has accepted all responses, so an interrupted command marks no message.
  */
-record FetchCommand(CommandContext context, SelectedFolder selected, FetchRequest request) {
+final class FetchCommand {
     /** Leaves room for the folder's queries in one request. */
     private static final int MAX_PREFETCHED_INTERVALS = Limits.MAX_QUERIES - 10;
 
-    /** The text of a BYE, because NO would state that the command had no effect. */
-    private static final String FAILED_AFTER_COMMIT = "The FETCH failed after it had marked messages as seen";
+    private final CommandContext context;
+    private final SelectedFolder selected;
+    private final FetchItemsRequest request;
 
-    StatusResponse fetchMessages() throws MessageRangeException {
-        Queue<StoredMessage> changedMessages = new ConcurrentLinkedQueue<>();
-        StatusResponse response;
+    /** Of the messages that were sent, and on which the command must set {@code \Seen}. */
+    private final Map<Long, Long> unseenModSeqsByUid = new HashMap<>();
+
+    FetchCommand(CommandContext context, SelectedFolder selected, FetchItemsRequest request) {
+        this.context = context;
+        this.selected = selected;
+        this.request = request;
+    }
+
+    StatusResponse fetchMessages() throws MessageRangeException, IOException {
+        List<UidInterval> uids = prefetchMessages();
+        if (request.items().contains(Item.MODSEQ)) {
+            selected.enableCondstore();
+        }
         try {
-            response = fetchMessages(changedMessages);
+            int sentCount = 0;
+            for (Iterator<LoadedMessage> messages = loadMessages(uids); messages.hasNext(); ) {
+                sentCount += sendMessage(messages.next()) ? 1 : 0;
+            }
+            storeSeenFlag();
+            return !request.areUids() && request.changedSince() < 0 && sentCount < selected.countKnownMessages(uids)
+                    ? Responses.createExpungeIssued(request)
+                    : Responses.createOk(request, null);
         } catch (KopraException exception) {
-            if (changedMessages.isEmpty()) {
+            if (unseenModSeqsByUid.isEmpty()) {
                 throw exception;
             }
-            return Responses.createBye(FAILED_AFTER_COMMIT);
+            // After a NO, the client would keep the flags of the responses.
+            return Responses.createBye("Cannot mark the fetched messages as seen");
         }
-        return response.getServerResponseType() == StatusResponse.Type.OK || changedMessages.isEmpty()
-                ? response
-                : Responses.createBye(FAILED_AFTER_COMMIT);
     }
 
-    /** Adds each message on which it sets {@code \Seen} to {@code changedMessages}. */
-    private StatusResponse fetchMessages(Queue<StoredMessage> changedMessages) throws MessageRangeException {
-        FetchData fetch = request.getFetch();
-        boolean setsSeen = fetch.isSetSeen() && !selected.isReadOnly() && selected.hasRights(FolderRights.WRITE_SEEN);
-        // James checks the rights on a shared folder, and knows which messages a modifier excludes.
-        boolean setsSeenHere = setsSeen
-                && selected.isOwnedByUser()
-                && fetch.getChangedSince() < 0
-                && fetch.getPartialRange().isEmpty();
-        // New mail removes the last announced message from a lone * and from a reversed n:*.
-        boolean isSetStable = !selected.hasRangeAfterLastMessage(request.getIdSet(), request.isUseUids())
-                && Stream.of(request.getIdSet()).noneMatch(range -> range.getLowVal() == Long.MAX_VALUE);
-        List<UidInterval> earlyUids = isSetStable ? selected.clipToAnnounced(resolveUids()) : List.of();
-        UidInterval lateUids = isSetStable ? selected.getUnannouncedUids() : UidBlocks.ALL_UIDS;
-        FolderReference folder = selected.getReference();
-        CompletableFuture<Void> seenCommit = setsSeenHere
-                ? CompletableFuture.runAsync(
-                        () -> storeSeenFlag(folder, earlyUids, changedMessages), Thread::startVirtualThread)
-                : CompletableFuture.allOf();
-        List<UidInterval> uids;
-        try {
-            uids = prefetchMessages();
-        } finally {
-            awaitCommit(seenCommit);
-        }
-        if (setsSeenHere) {
-            storeSeenFlag(
-                    folder, UidIntervals.clipIntervals(uids, lateUids.getFirst(), lateUids.getLast()), changedMessages);
-        }
-        Map<Integer, StoredMessage> changesByNumber = new HashMap<>();
-        changedMessages.forEach(message -> selected.findSequenceNumber(message.getUid())
-                .ifPresent(number -> changesByNumber.put(number, message)));
-        FetchRequest resolvedRequest = new FetchRequest(
-                true,
-                Responses.encodeIntervals(uids),
-                setsSeen && !setsSeenHere ? fetch : convertToPeek(fetch),
-                request.getTag());
-        EightBitHeaders headers = new EightBitHeaders(selected, fetch.getBodyElements());
-        return selected.getAccount()
-                .contents()
-                .callWithListener(
-                        headers::addMessage,
-                        () -> context.runJamesProcessor(
-                                resolvedRequest,
-                                response -> response instanceof FetchResponse message
-                                        ? addFlags(
-                                                headers.correctResponse(message),
-                                                changesByNumber.get(message.getMessageNumber()
-                                                        .asInt()))
-                                        : response));
+    private Iterator<LoadedMessage> loadMessages(List<UidInterval> uids) {
+        return request.needsContent()
+                ? selected.getAccount().contents().loadMessages(iterateRows(uids), request.needsBody())
+                : Iterators.transform(
+                        iterateRows(uids),
+                        row -> new LoadedMessage(row, ContentHead.getDefaultInstance(), new ByteContent(new byte[0])));
     }
 
-    /** Returns the UIDs to fetch. James would read a range that is outside the folder's UIDs as an open range. */
+    private Iterator<StoredMessage> iterateRows(List<UidInterval> uids) {
+        Messages messages = selected.getAccount().messages();
+        long folderId = selected.getReference().getId();
+        return Iterators.filter(
+                Iterables.concat(Lists.transform(uids, interval -> messages.iterateMessages(folderId, interval)))
+                        .iterator(),
+                row -> row.getModSeq() > request.changedSince());
+    }
+
+    /** Returns false if the message has been expunged. */
+    private boolean sendMessage(LoadedMessage loaded) throws IOException {
+        StoredMessage row = loaded.message();
+        Optional<Integer> number = selected.findSequenceNumber(row.getUid());
+        if (number.isEmpty()) {
+            return false;
+        }
+        boolean setsSeen = request.setsSeen()
+                && !row.getFlagsList().contains(FlagNames.SEEN)
+                && !selected.isReadOnly()
+                && selected.hasRights(FolderRights.WRITE_SEEN);
+        // With CONDSTORE, the new flags need their MODSEQ, which only the commit allocates.
+        boolean addsSeen = setsSeen && !context.isCondstoreEnabled();
+        try (FetchWriter writer = new FetchWriter(request, loaded)) {
+            if (addsSeen || request.items().contains(Item.FLAGS)) {
+                selected.prepareFlags(row);
+            }
+            context.writer().writeResponse(composer -> writer.writeResponse(composer, number.get(), addsSeen));
+        } catch (MailboxException exception) {
+            throw new IOException("Cannot read the message with UID " + row.getUid(), exception);
+        }
+        if (request.items().contains(Item.MODSEQ)) {
+            selected.noteSentModSeq(row.getModSeq());
+        }
+        if (setsSeen) {
+            unseenModSeqsByUid.put(row.getUid(), row.getModSeq());
+        }
+        return true;
+    }
+
+    private void storeSeenFlag() {
+        if (unseenModSeqsByUid.isEmpty()) {
+            return;
+        }
+        context.writer().flush();
+        StoreFlags store = StoreFlags.newBuilder()
+                .setMode(StoreFlags.Mode.ADD)
+                .addFlags(FlagNames.SEEN)
+                .build();
+        List<UidInterval> uids =
+                UidIntervals.collectUids(unseenModSeqsByUid.keySet().stream().mapToLong(Long::longValue));
+        selected.getAccount().messages().storeFlags(selected.getReference(), uids, store, change -> {
+            StoredMessage message = change.getAfter();
+            if (context.isCondstoreEnabled()
+                    || change.getBefore().getModSeq() != unseenModSeqsByUid.getOrDefault(message.getUid(), 0L)) {
+                selected.sendFlags(message.getUid(), message.getModSeq(), message.getFlagsList(), request.areUids());
+            }
+            selected.markFlagsKnown(message);
+        });
+    }
+
+    /** Returns the UIDs to fetch. */
     private List<UidInterval> prefetchMessages() throws MessageRangeException {
         MailAccount account = selected.getAccount();
-        long folderId = selected.getReference().getId();
         List<UidInterval> predictedUids = new ArrayList<>(resolveUids());
-        if (Stream.of(request.getIdSet()).anyMatch(range -> range.getHighVal() == Long.MAX_VALUE)) {
+        if (request.ids().stream().anyMatch(range -> range.getHighVal() == Long.MAX_VALUE)) {
             predictedUids.add(selected.getUnannouncedUids());
         }
-        FetchData fetch = request.getFetch();
-        Query changeQuery =
-                fetch.getChangedSince() < 0 || fetch.getPartialRange().isPresent()
-                        ? null
-                        : selected.createChangeQuery(fetch.getChangedSince(), MAX_PREFETCHED_INTERVALS);
+        Query changeQuery = request.changedSince() < 0
+                ? null
+                : selected.createChangeQuery(request.changedSince(), MAX_PREFETCHED_INTERVALS);
         List<Query> queries = new ArrayList<>(selected.createQueries());
         queries.addAll(changeQuery == null ? createMessageQueries(predictedUids) : List.of(changeQuery));
         account.group().prefetchRows(queries);
         selected.synchronizeFolder();
+
         List<UidInterval> uids = selected.clipToAnnounced(resolveUids());
+        if (request.partialRange() != null) {
+            uids = UidIntervals.collectUids(request.partialRange()
+                    .filter(LongArrayList.toList(selected.streamPresentUids(uids)))
+                    .longStream());
+        }
         if (changeQuery != null) {
             uids = keepChangedUids(uids, account.group().scanPage(changeQuery.getScan()));
             account.group().prefetchRows(createMessageQueries(uids));
         }
-        boolean includesBody = fetch.contains(FetchData.Item.BODY)
-                || fetch.contains(FetchData.Item.BODY_STRUCTURE)
-                || !fetch.getBodyElements().stream().allMatch(FetchCommand::isMessageHeader);
-        if (includesBody
-                || fetch.contains(FetchData.Item.ENVELOPE)
-                || !fetch.getBodyElements().isEmpty()) {
-            Iterable<StoredMessage> messages = Iterables.concat(
-                    Lists.transform(uids, interval -> account.messages().iterateMessages(folderId, interval)));
-            account.contents().prefetchContents(messages.iterator(), includesBody);
+        if (request.needsContent()) {
+            account.contents().prefetchContents(iterateRows(uids), request.needsBody());
         }
         return uids;
     }
@@ -184,71 +206,6 @@ record FetchCommand(CommandContext context, SelectedFolder selected, FetchReques
     }
 
     private List<UidInterval> resolveUids() throws MessageRangeException {
-        return selected.resolveUids(request.getIdSet(), request.isUseUids());
-    }
-
-    /** Adds the messages that were unseen to {@code changedMessages}. It uses no state that the connection's thread changes. */
-    private void storeSeenFlag(FolderReference folder, List<UidInterval> uids, Queue<StoredMessage> changedMessages) {
-        if (!uids.isEmpty()) {
-            StoreFlags store = StoreFlags.newBuilder()
-                    .setMode(StoreFlags.Mode.ADD)
-                    .addFlags(FlagNames.SEEN)
-                    .build();
-            context.accounts()
-                    .openSeparateAccount(selected.getOwner())
-                    .messages()
-                    .storeFlags(folder, uids, store, change -> {
-                        if (change.getAfter().getModSeq() != change.getBefore().getModSeq()) {
-                            changedMessages.add(change.getAfter());
-                        }
-                    });
-        }
-    }
-
-    private FetchResponse addFlags(FetchResponse response, @Nullable StoredMessage changed) {
-        if (changed == null) {
-            if (response.getModSeq() != null) {
-                selected.noteSentModSeq(response.getModSeq().asLong());
-            }
-            return response;
-        }
-        selected.markFlagsKnown(changed);
-        selected.noteSentModSeq(changed.getModSeq() - 1);
-        return new FetchResponse(
-                response.getMessageNumber(),
-                Conversions.decodeFlags(changed.getFlagsList()),
-                context.isCondstoreEnabled() ? MessageUid.of(changed.getUid()) : response.getUid(),
-                response.getSaveDate(),
-                context.isCondstoreEnabled() ? ModSeq.of(changed.getModSeq()) : null,
-                response.getInternalDate(),
-                response.getSize(),
-                response.getEnvelope(),
-                response.getBody(),
-                response.getBodyStructure(),
-                response.getElements(),
-                response.getEmailId(),
-                response.getThreadId());
-    }
-
-    private static void awaitCommit(CompletableFuture<Void> commit) {
-        try {
-            commit.join();
-        } catch (CompletionException exception) {
-            throw exception.getCause() instanceof KopraException cause ? cause : exception;
-        }
-    }
-
-    private static boolean isMessageHeader(BodyFetchElement element) {
-        return (element.getPath() == null || element.getPath().length == 0)
-                && EnumSet.of(SectionType.HEADER, SectionType.HEADER_FIELDS, SectionType.HEADER_NOT_FIELDS)
-                        .contains(element.getSectionType());
-    }
-
-    private static FetchData convertToPeek(FetchData fetch) {
-        FetchData.Builder peek = FetchData.builder().vanished(fetch.getVanished());
-        Stream.of(FetchData.Item.values()).filter(fetch::contains).forEach(peek::fetch);
-        fetch.getBodyElements().forEach(element -> peek.add(element, /* peek= */ true));
-        fetch.getPartialRange().ifPresent(peek::partial);
-        return (fetch.getChangedSince() < 0 ? peek : peek.changedSince(fetch.getChangedSince())).build();
+        return selected.resolveUids(request.getIdSet(), request.areUids());
     }
 }

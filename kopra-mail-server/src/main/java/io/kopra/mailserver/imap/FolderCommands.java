@@ -2,6 +2,7 @@ package io.kopra.mailserver.imap;
 
 import io.kopra.mailserver.account.Folders;
 import io.kopra.mailserver.account.MailAccount;
+import io.kopra.mailserver.account.MessageSet;
 import io.kopra.mailserver.james.Conversions;
 import io.kopra.mailserver.james.KopraMailboxId;
 import io.kopra.mailstore.FolderPaths;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import org.apache.james.imap.api.ImapSessionState;
 import org.apache.james.imap.api.message.response.StatusResponse;
 import org.apache.james.imap.api.process.SelectedMailbox;
+import org.apache.james.imap.message.request.CreateRequest;
 import org.apache.james.imap.message.request.DeleteRequest;
 import org.apache.james.imap.message.request.RenameRequest;
 import org.apache.james.mailbox.exception.MailboxNameException;
@@ -25,10 +27,26 @@ import org.apache.james.mailbox.model.MailboxPath;
 import org.jspecify.annotations.Nullable;
 
 /**
- * RENAME, and DELETE in the user's own account. Only the ACLs of shared folders are read before the commit. James renames
- * each child in a commit of its own, and reads every message before it deletes a folder.
+ * CREATE, RENAME, and DELETE in the user's own account. Only the ACLs of shared folders are read before the commit. James creates
+ * each ancestor and renames each child in a commit of its own, and reads every message before it deletes a folder.
  */
 record FolderCommands(CommandContext context) {
+    StatusResponse createFolder(CreateRequest request) {
+        MailboxPath path = context.parsePath(request.getMailboxName()).sanitize(FolderPaths.DELIMITER);
+        try {
+            path.assertAcceptable(FolderPaths.DELIMITER);
+        } catch (MailboxNameException exception) {
+            return Responses.createNo(request.getTag(), "CANNOT", String.valueOf(exception.getMessage()));
+        }
+        String owner = Conversions.encodeOwner(path.getUser());
+        MailAccount account = context.accounts().getAccount(owner);
+        // A node of release 0.6.0 does not check rights in the commit.
+        account.group().getRights().requireCreateRight(account.group(), Conversions.encodePath(path));
+        Folder folder = account.folders().createFolder(Conversions.encodePath(path), /* createsAncestors= */ true);
+        return Responses.createOk(
+                request, StatusResponse.ResponseCode.mailboxId(new KopraMailboxId(owner, folder.getId())));
+    }
+
     StatusResponse renameFolder(RenameRequest request, @Nullable SelectedFolder selected) {
         MailboxPath oldPath = context.parsePath(request.getExistingName());
         MailboxPath newPath = context.parsePath(request.getNewName()).sanitize(FolderPaths.DELIMITER);
@@ -79,7 +97,7 @@ record FolderCommands(CommandContext context) {
     private static void moveInbox(MailAccount account, FolderReference inbox, FolderPath target) {
         CopyMessages.Builder move = CopyMessages.newBuilder().setIsMove(true).setCreatesTarget(true);
         move.getTargetBuilder().setId(Folders.generateFolderId()).setPath(target);
-        account.messages().copyMessages(inbox, List.of(UidBlocks.ALL_UIDS), move.build(), _ -> {});
+        account.messages().copyMessages(inbox, new MessageSet(List.of(UidBlocks.ALL_UIDS)), move.build(), _ -> {});
     }
 
     StatusResponse deleteFolder(DeleteRequest request) {

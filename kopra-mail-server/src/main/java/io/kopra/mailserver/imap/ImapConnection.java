@@ -21,15 +21,15 @@ import org.apache.james.imap.api.message.response.StatusResponse;
 import org.apache.james.imap.api.process.ImapLineHandler;
 import org.apache.james.imap.api.process.ImapProcessor;
 import org.apache.james.imap.decode.ImapDecoder;
-import org.apache.james.imap.main.DefaultImapDecoderFactory;
 import org.apache.james.imap.processor.main.DefaultImapProcessorFactory;
+import org.apache.james.mailbox.SubscriptionManager;
 import org.apache.james.mailbox.quota.QuotaRootResolver;
 import org.apache.james.mailbox.store.StoreSubscriptionManager;
 import reactor.core.publisher.Mono;
 
 /** Reads a connection's commands, and runs them in order. */
 public final class ImapConnection {
-    private static final ImapDecoder DECODER = new DefaultImapDecoderFactory().buildImapDecoder();
+    private static final ImapDecoder DECODER = CommandParsers.createDecoder();
     private static final Duration LOGIN_TIMEOUT = Duration.ofMinutes(3);
 
     /** RFC 3501 requires at least 30 minutes. */
@@ -51,8 +51,16 @@ public final class ImapConnection {
         this.connection = connection;
         this.session = new SocketSession(connection);
         this.writer = new ResponseWriter(connection);
+        SubscriptionManager subscriptions = new StoreSubscriptionManager(
+                manager.getMapperFactory(), manager.getMapperFactory(), manager.getEventBus());
         this.context = new CommandContext(
-                connection, session, writer, accounts, createProcessor(accounts, manager), isLoginRevoked);
+                connection,
+                session,
+                writer,
+                accounts,
+                subscriptions,
+                createProcessor(accounts, manager, subscriptions),
+                isLoginRevoked);
         this.executor = new CommandExecutor(context);
     }
 
@@ -99,15 +107,15 @@ public final class ImapConnection {
         }
     }
 
-    private static ImapProcessor createProcessor(SessionAccounts accounts, KopraMailboxManager manager) {
+    private static ImapProcessor createProcessor(
+            SessionAccounts accounts, KopraMailboxManager manager, SubscriptionManager subscriptions) {
         QuotaRootResolver quotaRoots = manager.getQuotaComponents().getQuotaRootResolver();
         // The processors get an event bus without events: SelectedFolder reads every change from the store, in commit
         // order.
         ImapProcessor processor = DefaultImapProcessorFactory.createDefaultProcessor(
                 manager,
                 JamesRuntime.createEventBus(),
-                new StoreSubscriptionManager(
-                        manager.getMapperFactory(), manager.getMapperFactory(), manager.getEventBus()),
+                subscriptions,
                 new KopraQuotaManager(accounts, quotaRoots),
                 quotaRoots,
                 JamesRuntime.METRICS);

@@ -3,6 +3,7 @@ package io.kopra.mailserver.imap;
 import io.kopra.mailserver.account.AccountTransfer;
 import io.kopra.mailserver.account.Folders;
 import io.kopra.mailserver.account.MailAccount;
+import io.kopra.mailserver.account.MessageSet;
 import io.kopra.mailserver.account.Messages;
 import io.kopra.mailserver.account.UidIntervals;
 import io.kopra.mailserver.james.Conversions;
@@ -15,7 +16,9 @@ import io.kopra.mailstore.proto.MessageChange;
 import io.kopra.mailstore.proto.StoreFlags;
 import io.kopra.mailstore.proto.StoredMessage;
 import io.kopra.mailstore.proto.UidInterval;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.james.imap.api.ImapConstants;
@@ -45,8 +48,14 @@ record MessageCommands(CommandContext context, SelectedFolder selected) {
             EnableProcessor.getEnabledCapabilities(context.session()).add(ImapConstants.SUPPORTS_CONDSTORE);
         }
         LongStream.Builder modifiedIds = LongStream.builder();
+        // RFC 3501 ignores an absent UID, but a sequence number stays valid until its EXPUNGE response.
+        Set<Long> expungedUids = new HashSet<>();
+        if (!request.isUseUids()) {
+            selected.streamKnownUids(uids).forEach(expungedUids::add);
+        }
         getMessages().storeFlags(selected.getReference(), uids, store.build(), change -> {
             long uid = change.getBefore().getUid();
+            expungedUids.remove(uid);
             if (change.hasAfter()) {
                 reportStoredFlags(request, change);
             } else if (request.isUseUids()) {
@@ -55,8 +64,14 @@ record MessageCommands(CommandContext context, SelectedFolder selected) {
                 selected.findSequenceNumber(uid).ifPresent(modifiedIds::add);
             }
         });
+        if (store.hasUnchangedSince()) {
+            expungedUids.forEach(uid -> selected.findSequenceNumber(uid).ifPresent(modifiedIds::add));
+        }
         List<UidInterval> modified = UidIntervals.collectUids(modifiedIds.build());
-        return modified.isEmpty() ? Responses.createOk(request, null) : Responses.createModified(request, modified);
+        if (!modified.isEmpty()) {
+            return Responses.createModified(request, modified);
+        }
+        return expungedUids.isEmpty() ? Responses.createOk(request, null) : Responses.createExpungeIssued(request);
     }
 
     StatusResponse expungeMessages(ExpungeRequest request) throws MessageRangeException {
@@ -79,7 +94,8 @@ record MessageCommands(CommandContext context, SelectedFolder selected) {
         selected.requireRights(isMove ? FolderRights.REMOVE_MESSAGES : FolderRights.READ);
         LongStream.Builder sourceUids = LongStream.builder();
         LongStream.Builder targetUids = LongStream.builder();
-        Folder target = transferMessages(uids, request.getMailboxName(), isMove, change -> {
+        MessageSet messages = new MessageSet(uids, request.isUseUids() ? 0 : selected.countKnownMessages(uids));
+        Folder target = transferMessages(messages, request.getMailboxName(), isMove, change -> {
             sourceUids.add(change.getBefore().getUid());
             targetUids.add(change.getAfter().getUid());
             if (isMove) {
@@ -112,7 +128,7 @@ record MessageCommands(CommandContext context, SelectedFolder selected) {
 
     /** Returns the target folder. */
     private Folder transferMessages(
-            List<UidInterval> uids, String targetName, boolean isMove, Consumer<MessageChange> consumer) {
+            MessageSet messages, String targetName, boolean isMove, Consumer<MessageChange> consumer) {
         MailboxPath path = parseTargetPath(targetName);
         String owner = Conversions.encodeOwner(path.getUser());
         CopyMessages.Builder copy = CopyMessages.newBuilder().setIsMove(isMove);
@@ -131,13 +147,13 @@ record MessageCommands(CommandContext context, SelectedFolder selected) {
                                 selected.getReference(),
                                 account,
                                 Folders.createReference(target))
-                        .transferMessages(uids, isMove)
+                        .transferMessages(messages, isMove)
                         .forEach(consumer);
                 return target;
             }
             copy.setTarget(Folders.createReference(target));
         }
-        return getMessages().copyMessages(selected.getReference(), uids, copy.build(), consumer);
+        return getMessages().copyMessages(selected.getReference(), messages, copy.build(), consumer);
     }
 
     private MailboxPath parseTargetPath(String targetName) {

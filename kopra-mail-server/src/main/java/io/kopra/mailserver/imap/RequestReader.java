@@ -1,18 +1,32 @@
 package io.kopra.mailserver.imap;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Longs;
 import io.kopra.api.StreamedValue;
 import io.kopra.mailserver.account.Spool;
 import io.kopra.mailserver.net.Connection;
+import io.kopra.mailstore.UidBlocks;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.james.imap.api.display.HumanReadableText;
+import org.apache.james.imap.api.display.ModifiedUtf7;
+import org.apache.james.imap.api.message.IdRange;
+import org.apache.james.imap.api.message.request.DayMonthYear;
+import org.apache.james.imap.api.process.ImapSession;
 import org.apache.james.imap.decode.DecodingException;
 import org.apache.james.imap.decode.ImapRequestLineReader;
 import org.apache.james.imap.message.Literal;
@@ -23,7 +37,9 @@ final class RequestReader extends ImapRequestLineReader implements AutoCloseable
     /** Of a command without its message. Before authentication, the limit includes the message. */
     private static final int MAX_COMMAND_BYTES = 1 << 20;
 
-    private static final int MAX_UNAUTHENTICATED_COMMAND_BYTES = 8 << 10;
+    private static final int MAX_UNAUTHENTICATED_COMMAND_BYTES = 64 << 10;
+
+    private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
 
     private final Connection connection;
     private final boolean isAuthenticated;
@@ -115,6 +131,96 @@ final class RequestReader extends ImapRequestLineReader implements AutoCloseable
         return new SpooledLiteral(spool);
     }
 
+    /** James takes no quotes. */
+    @Override
+    public DayMonthYear date() throws DecodingException {
+        boolean isQuoted = nextWordChar() == '"';
+        if (isQuoted) {
+            consume();
+        }
+        DayMonthYear date = super.date();
+        if (isQuoted) {
+            consumeChar('"');
+        }
+        return date;
+    }
+
+    /** James refuses a parenthesis after most numbers, and overflows. */
+    @Override
+    public long number(boolean stopsAtParenthesis) throws DecodingException {
+        nextWordChar();
+        String digits = readUntil(DIGITS.negate());
+        Long number = Longs.tryParse(digits);
+        if (number == null) {
+            throw CommandParsers.createError("A number below 2^63 is expected");
+        }
+        return number;
+    }
+
+    /** Leaves the ranges unmerged, because James's merge drops some. There is no {@code $}, which belongs to SEARCHRES. */
+    @Override
+    public IdRange[] parseIdRange(@Nullable ImapSession session) throws DecodingException {
+        List<IdRange> ranges = new ArrayList<>();
+        for (String range : Splitter.on(',').split(consumeWord(MessageSetCharValidator.INSTANCE, true))) {
+            List<String> bounds = Splitter.on(':').limit(2).splitToList(range);
+            long first = parseId(bounds.getFirst());
+            long last = parseId(bounds.getLast());
+            ranges.add(new IdRange(Math.min(first, last), Math.max(first, last)));
+        }
+        return ranges.toArray(IdRange[]::new);
+    }
+
+    @Override
+    public String mailbox() throws DecodingException {
+        return decodeName(mailboxUTF7());
+    }
+
+    @Override
+    public String consumeLiteral(@Nullable Charset charset) throws DecodingException {
+        return super.consumeLiteral(Objects.requireNonNullElse(charset, UTF_8));
+    }
+
+    /** James loses a character that spans two of its buffers. */
+    @Override
+    protected String consumeQuoted(@Nullable Charset charset) throws DecodingException {
+        consumeChar('"');
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (char next = consume(); next != '"'; next = consume()) {
+            if (next == '\\') {
+                next = consume();
+                CommandParsers.checkSyntax(isQuotedSpecial(next), "A backslash must precede a quote or a backslash");
+            }
+            bytes.write(next);
+        }
+        Charset actualCharset = Objects.requireNonNullElse(charset, UTF_8);
+        try {
+            return actualCharset
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(bytes.toByteArray()))
+                    .toString();
+        } catch (CharacterCodingException _) {
+            throw CommandParsers.createError("A string is not in " + actualCharset);
+        }
+    }
+
+    /** Decodes a folder's name or a pattern from the modified UTF-7 of RFC 3501. */
+    static String decodeName(String encodedName) throws DecodingException {
+        try {
+            String name = ModifiedUtf7.decodeModifiedUTF7(encodedName);
+            if (CharMatcher.ascii().matchesAllOf(encodedName)
+                    && (name.indexOf('\uFFFD') < 0
+                            || ModifiedUtf7.encodeModifiedUTF7(name).equals(encodedName))) {
+                return name;
+            }
+        } catch (Error error) {
+            // Charset.decode wraps the failure of an unterminated Base64 run.
+            if (!(error.getCause() instanceof CharacterCodingException)) {
+                throw error;
+            }
+        }
+        throw CommandParsers.createError("A name is not in modified UTF-7, in which an ampersand is &-");
+    }
+
     /** Defers the request until {@link #read} has checked the literal's size. */
     @Override
     protected void commandContinuationRequest() {
@@ -124,6 +230,15 @@ final class RequestReader extends ImapRequestLineReader implements AutoCloseable
     @Override
     public void close() {
         literals.forEach(Spool::close);
+    }
+
+    private static long parseId(String text) throws DecodingException {
+        Long id = Longs.tryParse(text);
+        if (id != null && id >= 1 && id <= UidBlocks.MAX_UID) {
+            return id;
+        }
+        CommandParsers.checkSyntax(text.equals("*"), "A set has numbers from 1 to " + UidBlocks.MAX_UID + ", or *");
+        return Long.MAX_VALUE;
     }
 
     private void readChar() throws IOException {

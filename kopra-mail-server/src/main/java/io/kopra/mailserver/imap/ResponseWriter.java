@@ -6,6 +6,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.james.imap.api.message.response.ImapResponseMessage;
 import org.apache.james.imap.api.process.ImapProcessor;
@@ -28,6 +29,11 @@ final class ResponseWriter implements ImapProcessor.Responder, ImapResponseWrite
     @Override
     public void respond(ImapResponseMessage response) {
         writeOrAbort(() -> ENCODER.encode(response, composer));
+    }
+
+    /** {@code response} must write whole lines. */
+    void writeResponse(IOConsumer<ResponseComposer> response) {
+        writeOrAbort(() -> response.accept(composer));
     }
 
     @Override

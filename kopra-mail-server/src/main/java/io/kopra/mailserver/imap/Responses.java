@@ -31,6 +31,11 @@ final class Responses {
         return STATUS.taggedOk(request.getTag(), request.getCommand(), HumanReadableText.COMPLETED, code);
     }
 
+    /** For a command that has skipped the messages which another session has expunged. */
+    static StatusResponse createExpungeIssued(ImapRequest request) {
+        return STATUS.taggedOk(request.getTag(), null, createText("[EXPUNGEISSUED] Some messages no longer exist"));
+    }
+
     /** James's code for this has a stray 0 before the set. */
     static StatusResponse createModified(ImapRequest request, List<UidInterval> intervals) {
         String set = Stream.of(encodeIntervals(intervals))
@@ -63,6 +68,10 @@ final class Responses {
             code = "ALREADYEXISTS";
         } else if (Refusal.RIGHT_MISSING.isCauseOf(exception)) {
             code = "NOPERM";
+        } else if (Refusal.MESSAGE_EXPUNGED.isCauseOf(exception)) {
+            code = "EXPUNGEISSUED";
+        } else if (Refusal.MESSAGE_CLAIMED.isCauseOf(exception)) {
+            code = "INUSE";
         }
         return createNo(request.getTag(), code, exception.getError().getMessage());
     }

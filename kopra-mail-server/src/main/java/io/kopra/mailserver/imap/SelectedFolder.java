@@ -3,6 +3,7 @@ package io.kopra.mailserver.imap;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Ints;
 import io.kopra.api.KeyRanges;
+import io.kopra.api.KopraException;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Row;
@@ -28,20 +29,27 @@ import io.kopra.mailstore.proto.UidInterval;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.james.core.Username;
+import org.apache.james.imap.api.ImapConstants;
+import org.apache.james.imap.api.display.HumanReadableText;
 import org.apache.james.imap.api.message.IdRange;
+import org.apache.james.imap.api.message.response.StatusResponse;
 import org.apache.james.imap.message.response.ExistsResponse;
 import org.apache.james.imap.message.response.ExpungeResponse;
 import org.apache.james.imap.message.response.FetchResponse;
 import org.apache.james.imap.message.response.FlagsResponse;
+import org.apache.james.imap.processor.EnableProcessor;
 import org.apache.james.imap.processor.base.SelectedMailboxImpl;
 import org.apache.james.mailbox.ApplicableFlagBuilder;
 import org.apache.james.mailbox.MessageUid;
@@ -71,6 +79,9 @@ final class SelectedFolder {
     /** The changes above {@link #synchronizedModSeq} that the client made itself. */
     private final Map<Long, Long> ownModSeqsByUid = new HashMap<>();
 
+    /** The keywords of the last FLAGS response. */
+    private final Set<String> announcedKeywords = new HashSet<>();
+
     private Folder folder;
     private long synchronizedModSeq;
     private long highestSentModSeq;
@@ -84,6 +95,7 @@ final class SelectedFolder {
 
         this.isReadOnly = isReadOnly;
         this.folder = folder;
+        announcedKeywords.addAll(folder.getKeywordsList());
         this.synchronizedModSeq = folder.getHighestModSeq();
         this.lastAnnouncedUid = mailbox.getLastUid().map(MessageUid::asLong).orElse(0L);
         mailbox.resetEvents();
@@ -213,6 +225,9 @@ final class SelectedFolder {
     /** Omits the flags if {@code flags} is null, and the whole response if the message has no sequence number. */
     @SuppressWarnings("NullOptional") // James encodes an empty Optional as SAVEDATE NIL.
     void sendFlags(long uid, long modSeq, @Nullable List<String> flags, boolean includesUid) {
+        if (flags != null) {
+            announceKeywords(flags);
+        }
         mailbox.msn(MessageUid.of(uid))
                 .ifPresent(number -> context.writer()
                         .respond(new FetchResponse(
@@ -229,6 +244,23 @@ final class SelectedFolder {
                                 null,
                                 null,
                                 null)));
+    }
+
+    /** Precedes a FETCH response with the flags of {@code message}, which may be newer than the last synchronization. */
+    void prepareFlags(StoredMessage message) {
+        announceKeywords(message.getFlagsList());
+        if (unreportedFlagsByUid.replace(message.getUid(), message) != null) {
+            noteSentModSeq(message.getModSeq());
+        }
+    }
+
+    void enableCondstore() {
+        if (EnableProcessor.getEnabledCapabilities(context.session()).add(ImapConstants.SUPPORTS_CONDSTORE)) {
+            context.writer()
+                    .respond(Responses.STATUS.untaggedOk(
+                            HumanReadableText.HIGHEST_MOD_SEQ,
+                            StatusResponse.ResponseCode.highestModSeq(ModSeq.of(folder.getHighestModSeq()))));
+        }
     }
 
     /** Returns whether the client has been told the flags of {@code message}, or has set them itself. */
@@ -296,6 +328,23 @@ final class SelectedFolder {
                 mailbox.getLastUid().map(MessageUid::asLong).orElse(0L));
     }
 
+    /** Returns the UIDs in {@code uids} that have a sequence number, although their messages may be expunged. */
+    LongStream streamKnownUids(List<UidInterval> uids) {
+        return uids.stream()
+                .flatMapToLong(interval -> LongStream.range(
+                        countMessagesBelow(interval.getFirst()), countMessagesBelow(interval.getLast() + 1)))
+                .map(index -> findUid(index + 1).orElseThrow());
+    }
+
+    int countKnownMessages(List<UidInterval> uids) {
+        return (int) streamKnownUids(uids).count();
+    }
+
+    /** As of the last synchronization. */
+    LongStream streamPresentUids(List<UidInterval> uids) {
+        return streamKnownUids(uids).filter(uid -> !unreportedExpungedUids.contains(uid));
+    }
+
     UidInterval getUnannouncedUids() {
         return UidIntervals.createInterval(lastAnnouncedUid + 1, UidBlocks.MAX_UID);
     }
@@ -312,13 +361,33 @@ final class SelectedFolder {
             throw Refusal.FOLDER_CHANGED.createException(
                     "The selected folder is deleted, or has a new name, UIDVALIDITY or ACL");
         }
-        if (current.getKeywordsCount() != folder.getKeywordsCount()) {
+        announceKeywords(current.getKeywordsList());
+        folder = current;
+    }
+
+    private void announceKeywords(List<String> flags) {
+        if (announcedKeywords.addAll(
+                flags.stream().filter(Conversions::isKeyword).toList())) {
             context.writer()
                     .respond(new FlagsResponse(
-                            ApplicableFlagBuilder.from(Conversions.decodeFlags(current.getKeywordsList()))
+                            ApplicableFlagBuilder.from(Conversions.decodeFlags(List.copyOf(announcedKeywords)))
                                     .build()));
         }
-        folder = current;
+    }
+
+    /** Returns the number of the session's messages whose UID is below {@code uid}. */
+    private int countMessagesBelow(long uid) {
+        int low = 0;
+        int high = (int) mailbox.existsCount();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (findUid(middle + 1L).orElseThrow() < uid) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     private void announceMessages(NavigableSet<Long> uids) {

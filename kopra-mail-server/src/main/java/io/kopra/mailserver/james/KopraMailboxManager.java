@@ -185,8 +185,7 @@ public final class KopraMailboxManager extends StoreMailboxManager {
                 if (!getStoreRightManager().hasRight(mailbox, MailboxACL.Right.Read, session)) {
                     return Flux.empty();
                 }
-                return Flux.from(super.getMessagesReactive(range, fetchGroup, session))
-                        .map(MimeStructures::correctMessage);
+                return super.getMessagesReactive(range, fetchGroup, session);
             }
         };
     }

@@ -26,7 +26,6 @@ import java.util.function.Supplier;
 import org.apache.james.core.Username;
 import org.apache.james.mailbox.acl.ACLDiff;
 import org.apache.james.mailbox.exception.InsufficientRightsException;
-import org.apache.james.mailbox.exception.MailboxExistsException;
 import org.apache.james.mailbox.exception.MailboxNotFoundException;
 import org.apache.james.mailbox.model.Mailbox;
 import org.apache.james.mailbox.model.MailboxACL;
@@ -46,10 +45,8 @@ record KopraMailboxMapper(SessionAccounts accounts, Supplier<Set<String>> owners
         return Failures.deferCall(() -> {
             String owner = Conversions.encodeOwner(path.getUser());
             Folders folders = accounts.getAccount(owner).folders();
-            if (folders.isAssumedToExist(Conversions.encodePath(path))) {
-                throw new MailboxExistsException(path.getName());
-            }
-            return Conversions.decodeMailbox(owner, folders.createFolder(Conversions.encodePath(path)));
+            return Conversions.decodeMailbox(
+                    owner, folders.createFolder(Conversions.encodePath(path), /* createsAncestors= */ false));
         });
     }
 

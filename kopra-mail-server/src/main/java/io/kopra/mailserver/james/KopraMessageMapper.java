@@ -9,6 +9,7 @@ import io.kopra.mailserver.account.AccountTransfer;
 import io.kopra.mailserver.account.Folders;
 import io.kopra.mailserver.account.MailAccount;
 import io.kopra.mailserver.account.MessageContents;
+import io.kopra.mailserver.account.MessageSet;
 import io.kopra.mailserver.account.SessionAccounts;
 import io.kopra.mailserver.account.UidIntervals;
 import io.kopra.mailstore.FlagNames;
@@ -264,7 +265,11 @@ record KopraMessageMapper(SessionAccounts accounts) implements MessageMapper {
                     .build();
             return collectChanges(consumer -> getAccount(source)
                             .messages()
-                            .copyMessages(Conversions.createReference(source), encodeUids(uids), copy, consumer))
+                            .copyMessages(
+                                    Conversions.createReference(source),
+                                    new MessageSet(encodeUids(uids)),
+                                    copy,
+                                    consumer))
                     .stream()
                     .map(change -> Conversions.decodeMetadata(change.getAfter()))
                     .toList();
@@ -274,7 +279,7 @@ record KopraMessageMapper(SessionAccounts accounts) implements MessageMapper {
                 Conversions.createReference(source),
                 getAccount(target),
                 Conversions.createReference(target));
-        return Failures.runCall(() -> transfer.transferMessages(encodeUids(uids), isMove)).stream()
+        return Failures.runCall(() -> transfer.transferMessages(new MessageSet(encodeUids(uids)), isMove)).stream()
                 .map(change -> Conversions.decodeMetadata(change.getAfter()))
                 .toList();
     }

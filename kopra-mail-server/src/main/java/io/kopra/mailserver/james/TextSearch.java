@@ -6,6 +6,7 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.james.mime4j.MimeException;
 import org.apache.james.mime4j.codec.DecodeMonitor;
@@ -35,6 +36,15 @@ final class TextSearch {
     private static final int MAX_DEPTH = 50;
 
     private static final int BUFFER_CHARS = 8_192;
+
+    /** Mail programs label text in each superset with the name of its subset. */
+    private static final Map<String, String> SUPERSETS_BY_CHARSET = Map.of(
+            "US-ASCII", "UTF-8",
+            "ISO-8859-1", "windows-1252",
+            "GB2312", "GB18030",
+            "GBK", "GB18030",
+            "EUC-KR", "x-windows-949",
+            "Shift_JIS", "windows-31j");
 
     private final String foldedText;
     private final boolean includesHeader;
@@ -96,7 +106,7 @@ final class TextSearch {
     /** UTF-8 includes ASCII, and is what a part with no usable charset most likely has. */
     private static Charset chooseCharset(@Nullable String name) {
         Charset charset = Objects.requireNonNullElse(CharsetUtil.lookup(name), StandardCharsets.UTF_8);
-        return charset.equals(StandardCharsets.US_ASCII) ? StandardCharsets.UTF_8 : charset;
+        return Charset.forName(SUPERSETS_BY_CHARSET.getOrDefault(charset.name(), charset.name()), charset);
     }
 
     /** Maps each character alone, so the result does not depend on where a buffer ends. */

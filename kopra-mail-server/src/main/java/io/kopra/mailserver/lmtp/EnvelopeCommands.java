@@ -1,7 +1,7 @@
 package io.kopra.mailserver.lmtp;
 
 import com.google.common.base.CharMatcher;
-import com.google.common.collect.Sets;
+import io.kopra.api.KopraException;
 import io.kopra.api.StreamedValue;
 import jakarta.mail.internet.AddressException;
 import java.math.BigInteger;
@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -27,7 +28,7 @@ import org.apache.james.protocols.smtp.SMTPSession;
  * MAIL and RCPT. The mail transfer agent has already accepted the message, so the sender is opaque text, and a recipient
  * is parsed only to find its account. James's handlers permanently refuse an address that they cannot parse.
  */
-record EnvelopeCommands(Addresses addresses) implements CommandHandler<SMTPSession> {
+record EnvelopeCommands(Addresses addresses, Predicate<String> hasAccount) implements CommandHandler<SMTPSession> {
     private static final int MAX_RECIPIENTS = 1_000;
     private static final ProtocolSession.AttachmentKey<Envelope> ENVELOPE =
             ProtocolSession.AttachmentKey.of("kopra.envelope", Envelope.class);
@@ -103,18 +104,23 @@ record EnvelopeCommands(Addresses addresses) implements CommandHandler<SMTPSessi
             return new SMTPResponse("452", "4.5.3 A message can have at most " + MAX_RECIPIENTS + " recipients");
         }
         Addresses.Listing listing = addresses.listAddresses();
-        // Mail for a missing account alice+detail must not go to alice.
-        Optional<String> user = listCandidates(path).stream()
-                .filter(Sets.union(listing.addresses(), listing.missingAddresses())::contains)
-                .findFirst()
-                .filter(listing.addresses()::contains);
-        if (user.isEmpty()) {
-            return listing.isComplete()
-                    ? new SMTPResponse("550", "5.1.1 No such user")
-                    : new SMTPResponse("451", "4.3.0 The users file is unreadable or has just changed; retry later");
+        for (String candidate : listCandidates(path)) {
+            if (listing.addresses().contains(candidate)) {
+                envelope.recipients().add(Username.of(candidate));
+                return new SMTPResponse("250", "2.1.5 Recipient accepted");
+            }
+            // The users file may be truncated. Mail for a missing account alice+detail must not go to alice either.
+            try {
+                if (listing.missingAddresses().contains(candidate) || hasAccount.test(candidate)) {
+                    return new SMTPResponse("451", "4.2.1 The account is not in the users file; retry later");
+                }
+            } catch (KopraException _) {
+                return new SMTPResponse("451", "4.3.0 The store is unavailable; retry later");
+            }
         }
-        envelope.recipients().add(Username.of(user.get()));
-        return new SMTPResponse("250", "2.1.5 Recipient accepted");
+        return listing.isComplete()
+                ? new SMTPResponse("550", "5.1.1 No such user")
+                : new SMTPResponse("451", "4.3.0 The users file is unreadable or has just changed; retry later");
     }
 
     /** Returns the address, and then the address without its {@code +detail}. A user without a domain is at localhost. */

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.james.jwt.OidcSASLConfiguration;
 import org.apache.james.metrics.api.MetricFactory;
@@ -39,9 +40,10 @@ public final class LmtpProtocol implements Listener.Handler {
     /**
      * Creates the command handlers, which all connections share.
      *
+     * @param hasAccount reads whether the store has an account for an address
      * @param managers supplies a new manager for each delivery
      */
-    public LmtpProtocol(Addresses addresses, Supplier<KopraMailboxManager> managers) {
+    public LmtpProtocol(Addresses addresses, Predicate<String> hasAccount, Supplier<KopraMailboxManager> managers) {
         MetricFactory metrics = JamesRuntime.METRICS;
         ProtocolHandlerChainImpl chain = new ProtocolHandlerChainImpl();
         chain.addAll(List.of(
@@ -49,7 +51,7 @@ public final class LmtpProtocol implements Listener.Handler {
                 new LhloCmdHandler(metrics),
                 new StartTlsCmdHandler(),
                 new MailSizeEsmtpExtension(),
-                new EnvelopeCommands(addresses),
+                new EnvelopeCommands(addresses, hasAccount),
                 new DataCommand(addresses, managers),
                 new RsetCmdHandler(),
                 new NoopCmdHandler(),

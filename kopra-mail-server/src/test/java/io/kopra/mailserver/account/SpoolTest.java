@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.mockito.AdditionalAnswers;
 import org.mockito.Mockito;
 
 class SpoolTest {
@@ -51,5 +53,20 @@ class SpoolTest {
             bytes.position(bytes.position() + writtenBytes);
             return writtenBytes;
         });
+    }
+
+    @Test
+    void readsItsFileInBlocksForSingleBytes() throws IOException {
+        try (FileChannel file = Spool.openTemporaryFile()) {
+            FileChannel spy = Mockito.mock(FileChannel.class, AdditionalAnswers.delegatesTo(file));
+            Spool spool = new Spool(() -> spy);
+            spool.write(new byte[2 << 20]);
+            Mockito.clearInvocations(spy);
+            InputStream input = spool.getInputStream();
+            for (int index = 0; index < 100; index++) {
+                assertThat(input.read()).isZero();
+            }
+            assertThat(Mockito.mockingDetails(spy).getInvocations()).hasSize(1);
+        }
     }
 }

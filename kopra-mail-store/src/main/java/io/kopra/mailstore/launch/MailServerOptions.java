@@ -41,8 +41,9 @@ public record MailServerOptions(
      * @param groupPrefix an account's group id is this prefix and its address
      * @param quotaBytes of each account; 0 means no limit
      * @param timeout of each read and commit
+     * @param site of the client, which becomes the home of a new account
      */
-    public record Storage(String groupPrefix, long quotaBytes, Duration timeout) {
+    public record Storage(String groupPrefix, long quotaBytes, Duration timeout, String site) {
         public static final String DEFAULT_GROUP_PREFIX = "imap/";
     }
 }

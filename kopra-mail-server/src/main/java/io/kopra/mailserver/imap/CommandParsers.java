@@ -1,0 +1,187 @@
+package io.kopra.mailserver.imap;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.Ascii;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.james.imap.api.ImapCommand;
+import org.apache.james.imap.api.ImapConstants;
+import org.apache.james.imap.api.ImapMessage;
+import org.apache.james.imap.api.Tag;
+import org.apache.james.imap.api.display.HumanReadableText;
+import org.apache.james.imap.api.process.ImapSession;
+import org.apache.james.imap.decode.DecodingException;
+import org.apache.james.imap.decode.ImapCommandParser;
+import org.apache.james.imap.decode.ImapCommandParserFactory;
+import org.apache.james.imap.decode.ImapDecoder;
+import org.apache.james.imap.decode.ImapRequestLineReader;
+import org.apache.james.imap.decode.base.AbstractImapCommandParser;
+import org.apache.james.imap.decode.main.DefaultImapDecoder;
+import org.apache.james.imap.decode.parser.FetchCommandParser;
+import org.apache.james.imap.decode.parser.ImapParserFactory;
+import org.apache.james.imap.decode.parser.UidCommandParser;
+import org.apache.james.imap.message.MailboxName;
+import org.apache.james.imap.message.request.DeleteACLRequest;
+import org.apache.james.imap.message.request.GetQuotaRequest;
+import org.apache.james.imap.message.request.IDRequest;
+import org.apache.james.imap.message.request.SetACLRequest;
+import org.apache.james.mailbox.exception.UnsupportedRightException;
+import org.apache.james.mailbox.model.MailboxACL;
+import org.jspecify.annotations.Nullable;
+
+/** James's command parsers, with replacements for those that refuse or misread legal arguments. */
+final class CommandParsers {
+    private CommandParsers() {}
+
+    interface ElementParser {
+        void parseElement() throws DecodingException;
+    }
+
+    private interface ArgumentParser {
+        ImapMessage parseArguments(ImapRequestLineReader reader, Tag tag) throws DecodingException;
+    }
+
+    static ImapDecoder createDecoder() {
+        ImapParserFactory jamesParsers = new ImapParserFactory(Responses.STATUS);
+        Map<String, ImapCommandParser> ownParsers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        ImapCommandParserFactory parsers = name -> ownParsers.getOrDefault(name, jamesParsers.getParser(name));
+        List<AbstractImapCommandParser> replacements = new ArrayList<>(List.of(
+                new UidCommandParser(parsers, Responses.STATUS),
+                new SearchParser(),
+                new FetchCommandParser(Responses.STATUS) {
+                    @Override
+                    protected ImapMessage decode(
+                            ImapRequestLineReader reader, Tag tag, boolean areUids, ImapSession session)
+                            throws DecodingException {
+                        return new FetchParser(reader).parseRequest(tag, areUids);
+                    }
+                },
+                createParser(ImapConstants.GETQUOTA_COMMAND, CommandParsers::parseGetQuota),
+                createParser(ImapConstants.GETMETDATA_COMMAND, MetadataParsers::parseGetMetadata),
+                createParser(ImapConstants.SETMETADATA_COMMAND, MetadataParsers::parseSetMetadata),
+                createParser(ImapConstants.ID_COMMAND, CommandParsers::parseId),
+                createParser(ImapConstants.SETACL_COMMAND, CommandParsers::parseSetAcl)));
+        for (ImapCommand command :
+                List.of(ImapConstants.LIST_COMMAND, ImapConstants.LSUB_COMMAND, ImapConstants.XLIST_COMMAND)) {
+            replacements.add(
+                    createParser(command, (reader, tag) -> ListNamesRequest.parseRequest(command, reader, tag)));
+        }
+        replacements.forEach(parser -> ownParsers.put(parser.getCommand().getName(), parser));
+        return new DefaultImapDecoder(
+                Responses.STATUS,
+                name -> Optional.ofNullable(parsers.getParser(name))
+                        .map(CommandParsers::catchArgumentErrors)
+                        .orElse(null));
+    }
+
+    /** Parses a list in parentheses, which may be empty. {@code parser} must consume a character or throw. */
+    static void parseList(ImapRequestLineReader reader, ElementParser parser) throws DecodingException {
+        reader.nextWordChar();
+        reader.consumeChar('(');
+        while (reader.nextWordChar() != ')') {
+            parser.parseElement();
+            checkSyntax(reader.nextChar() == ' ' || reader.nextChar() == ')', "A list's element is malformed");
+        }
+        reader.consume();
+    }
+
+    /** Returns the constant that has {@code name}, with {@code separator} for each underscore. */
+    static <E extends Enum<E>> E parseName(Class<E> type, String name, char separator) throws DecodingException {
+        return Stream.of(type.getEnumConstants())
+                .filter(constant -> Ascii.equalsIgnoreCase(constant.name().replace('_', separator), name))
+                .findAny()
+                .orElseThrow(() -> createError("The name " + name + " is unknown"));
+    }
+
+    /** Parses an {@code nstring}. */
+    static @Nullable String parseNullableString(ImapRequestLineReader reader) throws DecodingException {
+        if (reader.nextWordChar() == '"' || reader.nextChar() == '{') {
+            return reader.astring();
+        }
+        checkSyntax(reader.atom().equalsIgnoreCase("NIL"), "A string or NIL is expected");
+        return null;
+    }
+
+    static void checkSyntax(boolean isValid, String message) throws DecodingException {
+        if (!isValid) {
+            throw createError(message);
+        }
+    }
+
+    static DecodingException createError(String message) {
+        return new DecodingException(Responses.createText(message), message);
+    }
+
+    /** James's value types throw unchecked exceptions, as for an empty identifier in an ACL. */
+    private static ImapCommandParser catchArgumentErrors(ImapCommandParser parser) {
+        return (reader, tag, session) -> {
+            try {
+                return parser.parse(reader, tag, session);
+            } catch (IllegalArgumentException | IllegalStateException | IndexOutOfBoundsException _) {
+                return Responses.STATUS.taggedBad(tag, null, HumanReadableText.ILLEGAL_ARGUMENTS);
+            }
+        };
+    }
+
+    private static AbstractImapCommandParser createParser(ImapCommand command, ArgumentParser parser) {
+        return new AbstractImapCommandParser(command, Responses.STATUS) {
+            @Override
+            protected ImapMessage decode(ImapRequestLineReader reader, Tag tag, ImapSession session)
+                    throws DecodingException {
+                return parser.parseArguments(reader, tag);
+            }
+        };
+    }
+
+    /** The server uses none of the client's fields, so it accepts any. James refuses a literal, and a repeated field. */
+    private static ImapMessage parseId(ImapRequestLineReader reader, Tag tag) throws DecodingException {
+        while (reader.nextWordCharLenient().isPresent()) {
+            if (reader.nextChar() == '"' || reader.nextChar() == '{') {
+                reader.astring(ISO_8859_1);
+            } else {
+                reader.consume();
+            }
+        }
+        reader.eol();
+        return new IDRequest(tag, Optional.empty());
+    }
+
+    private static ImapMessage parseGetQuota(ImapRequestLineReader reader, Tag tag) throws DecodingException {
+        String root = reader.astring();
+        reader.eol();
+        return new GetQuotaRequest(tag, root);
+    }
+
+    private static ImapMessage parseSetAcl(ImapRequestLineReader reader, Tag tag) throws DecodingException {
+        MailboxName name = new MailboxName(reader.mailbox());
+        MailboxACL.EntryKey key = MailboxACL.EntryKey.deserialize(reader.astring());
+        String rights = reader.astring();
+        reader.eol();
+        if (rights.isEmpty()) {
+            return new DeleteACLRequest(tag, name, key);
+        }
+        MailboxACL.EditMode mode = switch (rights.charAt(0)) {
+            case '+' -> MailboxACL.EditMode.ADD;
+            case '-' -> MailboxACL.EditMode.REMOVE;
+            default -> MailboxACL.EditMode.REPLACE;
+        };
+        try {
+            return new SetACLRequest(
+                    tag,
+                    name,
+                    MailboxACL.command()
+                            .key(key)
+                            .mode(mode)
+                            .rights(MailboxACL.Rfc4314Rights.deserialize(
+                                    mode == MailboxACL.EditMode.REPLACE ? rights : rights.substring(1)))
+                            .build());
+        } catch (UnsupportedRightException _) {
+            throw createError("The rights " + rights + " have an unknown letter");
+        }
+    }
+}

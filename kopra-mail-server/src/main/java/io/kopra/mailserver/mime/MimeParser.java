@@ -1,0 +1,167 @@
+package io.kopra.mailserver.mime;
+
+import com.google.common.base.Ascii;
+import io.kopra.mailserver.account.Spool;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.james.mime4j.codec.Base64InputStream;
+import org.apache.james.mime4j.codec.QuotedPrintableInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the offsets of a message's parts in one pass. It accepts any bytes. Mime4j's parser reports no offsets. */
+public final class MimeParser {
+    /** Mail programs are recursive. */
+    private static final int MAX_DEPTH = 50;
+
+    /** The last part includes all later ones. */
+    private static final int MAX_PARTS = 10_000;
+
+    private static final int MAX_BOUNDARY_CHARS = 1_000;
+
+    private final ByteRange range;
+    private final LineReader lines;
+
+    /** Receives the messages that have a transfer encoding. Null inside such a message. */
+    private final @Nullable Spool decodedMessages;
+
+    /** Of the enclosing multiparts, from the outermost. */
+    private final List<String> delimiters = new ArrayList<>();
+
+    /** The index in {@link #delimiters} that the current line matches, or -1. */
+    private int delimiterIndex = -1;
+
+    private boolean isCloseDelimiter;
+    private boolean isAtEnd;
+    private int partCount;
+
+    private MimeParser(ByteRange range, @Nullable Spool decodedMessages, int partCount) throws IOException {
+        this.range = range;
+        this.lines = new LineReader(range);
+        this.decodedMessages = decodedMessages;
+        this.partCount = partCount;
+        readLine();
+    }
+
+    /** The result is valid until {@code decodedMessages} is closed. */
+    public static MimePart parseMessage(ByteRange message, Spool decodedMessages) throws IOException {
+        return new MimeParser(message, decodedMessages, 0).parsePart(MediaType.TEXT, 0, /* isMessage= */ true);
+    }
+
+    /** Reads from the current line until a delimiter of an enclosing multipart, or the end. */
+    private MimePart parsePart(MediaType defaultType, int depth, boolean isMessage) throws IOException {
+        partCount++;
+        long headerStart = lines.getLineStart();
+        HeaderFields fields = readHeader();
+        long bodyStart = lines.getLineStart();
+        long headerLineCount = lines.getPrecedingLineCount();
+        MediaType type = MediaType.parseField(fields.findValue("content-type"), defaultType);
+        String encoding = Ascii.toLowerCase(ParameterizedValue.parseField(fields.findValue("content-transfer-encoding"))
+                .value());
+        boolean isEncoded = encoding.equals("base64") || encoding.equals("quoted-printable");
+        MimePart.Kind kind = type.getKind();
+        if (depth == 0 && kind == MimePart.Kind.OTHER) {
+            return new MimePart(
+                    kind, createRange(headerStart, bodyStart), createRange(bodyStart, range.end()), 0, List.of());
+        }
+        if ((kind == MimePart.Kind.MULTIPART || kind == MimePart.Kind.MESSAGE)
+                && (depth > MAX_DEPTH
+                        || partCount >= MAX_PARTS
+                        || (kind == MimePart.Kind.MESSAGE && isEncoded && decodedMessages == null))) {
+            kind = MimePart.Kind.UNPARSED;
+        }
+        List<MimePart> children = new ArrayList<>();
+        if (kind == MimePart.Kind.MULTIPART) {
+            parseChildren(type, depth, children);
+        } else if (kind == MimePart.Kind.MESSAGE && !isEncoded) {
+            children.add(parsePart(MediaType.TEXT, depth + 1, /* isMessage= */ true));
+        }
+        skipToDelimiter();
+        // The line break before a delimiter belongs to it. A part's own header keeps its empty line even then.
+        long end = Math.max(
+                isMessage ? headerStart : bodyStart,
+                lines.getLineStart() - (isAtEnd ? 0 : lines.getPreviousTerminatorBytes()));
+        long lineCount = Math.max(0, lines.getPrecedingLineCount() - headerLineCount - (isAtEnd ? 0 : 1));
+        bodyStart = Math.min(bodyStart, end);
+        ByteRange body = createRange(bodyStart, end);
+        if (kind == MimePart.Kind.MESSAGE && isEncoded && decodedMessages != null) {
+            children.add(parseEncodedMessage(body, encoding, decodedMessages, depth + 1));
+        } else if (kind == MimePart.Kind.MULTIPART && children.isEmpty()) {
+            ByteRange empty = createRange(end, end);
+            children.add(new MimePart(MimePart.Kind.TEXT, empty, empty, 0, List.of()));
+        }
+        return new MimePart(kind, createRange(headerStart, bodyStart), body, lineCount, children);
+    }
+
+    private HeaderFields readHeader() throws IOException {
+        HeaderFields fields = new HeaderFields();
+        for (boolean isComplete = false; !isComplete && !isAtEnd && delimiterIndex < 0; readLine()) {
+            isComplete = lines.isEmpty();
+            fields.addLine(lines);
+        }
+        return fields;
+    }
+
+    private void parseChildren(MediaType type, int depth, List<MimePart> children) throws IOException {
+        String boundary = type.parameters().getOrDefault("boundary", "").stripTrailing();
+        if (boundary.isEmpty() || boundary.length() > MAX_BOUNDARY_CHARS) {
+            return;
+        }
+        MediaType childType = type.subtype().equals("DIGEST") ? MediaType.MESSAGE : MediaType.TEXT;
+        int ownIndex = delimiters.size();
+        delimiters.add("--" + boundary);
+        matchDelimiter();
+        skipToDelimiter();
+        while (delimiterIndex == ownIndex && !isCloseDelimiter) {
+            readLine();
+            children.add(parsePart(childType, depth + 1, /* isMessage= */ false));
+        }
+        delimiters.removeLast();
+        if (delimiterIndex == ownIndex) {
+            readLine();
+        }
+    }
+
+    /** RFC 2046 forbids this encoding, but mail programs send it. The part's own size stays that of the encoded bytes. */
+    private MimePart parseEncodedMessage(ByteRange body, String encoding, Spool output, int depth) throws IOException {
+        long start = output.size();
+        try (InputStream input = encoding.equals("base64")
+                ? new Base64InputStream(body.openStream())
+                : new QuotedPrintableInputStream(body.openStream())) {
+            input.transferTo(output);
+        }
+        MimeParser parser = new MimeParser(new ByteRange(output, start, output.size()), null, partCount);
+        MimePart message = parser.parsePart(MediaType.TEXT, depth, /* isMessage= */ true);
+        partCount = parser.partCount;
+        return message;
+    }
+
+    private void skipToDelimiter() throws IOException {
+        while (!isAtEnd && delimiterIndex < 0) {
+            readLine();
+        }
+    }
+
+    private void readLine() throws IOException {
+        isAtEnd = !lines.readLine();
+        matchDelimiter();
+    }
+
+    /** One boundary can be the start of another, so only white space may follow a delimiter. */
+    private void matchDelimiter() {
+        delimiterIndex = -1;
+        if (!lines.startsWithHyphens()) {
+            return;
+        }
+        String line = lines.getText().stripTrailing();
+        int openIndex = partCount < MAX_PARTS ? delimiters.lastIndexOf(line) : -1;
+        int closeIndex = line.endsWith("--") ? delimiters.lastIndexOf(line.substring(0, line.length() - 2)) : -1;
+        delimiterIndex = Math.max(openIndex, closeIndex);
+        isCloseDelimiter = closeIndex > openIndex;
+    }
+
+    private ByteRange createRange(long start, long end) {
+        return new ByteRange(range.content(), start, end);
+    }
+}

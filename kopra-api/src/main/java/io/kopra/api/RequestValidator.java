@@ -164,7 +164,12 @@ public final class RequestValidator {
                     validateRange(query.getScanDeadLetters().getRange());
                 case GET_TIMER -> validateTimerKey(query.getGetTimer());
                 case SCAN_TIMERS -> validateRange(query.getScanTimers().getRange());
-                case EXPORT_GROUP -> checkLimit("Query count of an export", read.getQueriesCount(), 1);
+                case EXPORT_GROUP -> {
+                    checkLimit("Query count of an export", read.getQueriesCount(), 1);
+                    if (!query.getExportGroup().getErasedTransactionId().isEmpty()) {
+                        TransactionId.checkSize(query.getExportGroup().getErasedTransactionId());
+                    }
+                }
                 case KIND_NOT_SET -> throw createInvalidException("Query has no kind");
             }
         }
@@ -208,7 +213,11 @@ public final class RequestValidator {
     public static void validateRestoreChunk(RestoreChunk chunk) {
         validateRows(chunk.getRowsList());
         validateRows(chunk.getTimerRowsList());
-        if (chunk.getIsDeleted() && chunk.getTimerRowsCount() > 0) {
+        validateRows(chunk.getFiredTimerRowsList());
+        if (chunk.getGeneration() != 0 && chunk.getFiredTimerRowsCount() > 0) {
+            throw createInvalidException("A chunk with a generation has fired_timer_rows");
+        }
+        if (chunk.getIsDeleted() && chunk.getTimerRowsCount() + chunk.getFiredTimerRowsCount() > 0) {
             throw createInvalidException("A chunk with is_deleted has timer_rows");
         }
         checkLimit("Transaction row count", chunk.getTransactionRowsCount(), Limits.MAX_MUTATIONS);

@@ -1,10 +1,13 @@
 package io.kopra.backup;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.GroupEntry;
+import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Response;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.repository.StoredGroup;
@@ -13,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells the groups that existed at a backup's cut from those that it holds only for their transaction records. */
 final class BackedUpGroups {
-    /** Of {@code GroupState.hidden_entry_count}. */
+    // Of GroupState.
+    private static final int TRANSACTION_FLOOR_FIELD_NUMBER = 5;
+    private static final int LAST_RESTORE_FIELD_NUMBER = 14;
     private static final int HIDDEN_ENTRY_COUNT_FIELD_NUMBER = 72;
 
     private BackedUpGroups() {}
@@ -24,10 +29,9 @@ final class BackedUpGroups {
         return entry == null || markIfUnwritten(backup.getRepository(), entry).getIsUnwritten() ? null : entry;
     }
 
-    /** Sets {@code is_unwritten} in an entry of release 0.6.0 whose group had only hidden entries at the cut. */
+    /** Sets {@code is_unwritten} in the entry of a group that release 0.6.0 has created without a write. */
     static GroupEntry markIfUnwritten(Repository repository, GroupEntry entry) {
-        // That release stored the history id that clients see, or none for a group with an entry after the cut.
-        if (entry.getIsUnwritten() || entry.getRowCount() > 0 || entry.getHistoryId() != HistoryIds.NONE) {
+        if (entry.getIsUnwritten() || entry.getRowCount() > 0) {
             return entry;
         }
         StoredGroup stored = new StoredGroup(repository, entry);
@@ -35,27 +39,53 @@ final class BackedUpGroups {
             return entry;
         }
         GroupChunk chunk = stored.readBatch(0);
-        long hiddenEntryCount = readHiddenEntryCount(repository, entry, chunk);
+        UnknownFieldSet state = parseFields(repository, entry, chunk.getStoredState());
+        long hiddenEntryCount = state.getField(HIDDEN_ENTRY_COUNT_FIELD_NUMBER).getVarintList().stream()
+                .findFirst()
+                .orElse(0L);
         // After an entry that follows the cut, client_position is that of the later state.
         boolean isAtPositionZero =
                 chunk.hasCutPosition() ? chunk.getCutPosition() <= hiddenEntryCount : entry.getClientPosition() == 0;
+        // That release stored the history id that clients see, or none for a group with an entry after the cut.
+        boolean hasOnlyHiddenEntries = isAtPositionZero && entry.getHistoryId() == HistoryIds.NONE;
+        // Each commit leaves one record, and a write is not hidden. The entries that reads have appended leave none.
+        boolean hasOnlyHiddenCommits = stored.getBatchCount() == 1
+                && chunk.getTransactionRowsCount() == hiddenEntryCount
+                && !state.hasField(TRANSACTION_FLOOR_FIELD_NUMBER)
+                && !state.hasField(LAST_RESTORE_FIELD_NUMBER)
+                && !chunk.getIsDeleted()
+                && !chunk.getUsesQueues()
+                && chunk.getTimerRowsCount() == 0
+                && chunk.getTransactionRowsList().stream()
+                        .noneMatch(row -> isErased(parseFields(repository, entry, row.getValue())));
         return entry.toBuilder()
-                .setIsUnwritten(hiddenEntryCount > 0 && isAtPositionZero)
+                .setIsUnwritten(hiddenEntryCount > 0 && (hasOnlyHiddenEntries || hasOnlyHiddenCommits))
                 .build();
     }
 
-    private static long readHiddenEntryCount(Repository repository, GroupEntry entry, GroupChunk chunk) {
+    /** An erasure appends hidden entries without records. A record has the field numbers of a response. */
+    private static boolean isErased(UnknownFieldSet record) {
+        return record.hasField(Response.IS_RESULT_ERASED_FIELD_NUMBER)
+                || record.getField(Response.ERROR_FIELD_NUMBER).getLengthDelimitedList().stream()
+                        .anyMatch(BackedUpGroups::lacksMessage);
+    }
+
+    private static boolean lacksMessage(ByteString encodedError) {
         try {
-            return UnknownFieldSet.parseFrom(chunk.getStoredState())
-                    .getField(HIDDEN_ENTRY_COUNT_FIELD_NUMBER)
-                    .getVarintList()
-                    .stream()
-                    .findFirst()
-                    .orElse(0L);
+            return RequestError.parseFrom(encodedError).getMessage().isEmpty();
+        } catch (InvalidProtocolBufferException _) {
+            return true;
+        }
+    }
+
+    private static UnknownFieldSet parseFields(Repository repository, GroupEntry entry, ByteString message) {
+        try {
+            return UnknownFieldSet.parseFrom(message);
         } catch (InvalidProtocolBufferException exception) {
             throw BackupException.createDamageException(
                     repository.store(),
-                    "stored_state of group %s is malformed: %s".formatted(entry.getGroupId(), exception.getMessage()));
+                    "the state or a transaction record of group %s is malformed: %s"
+                            .formatted(entry.getGroupId(), exception.getMessage()));
         }
     }
 }

@@ -1,6 +1,9 @@
 package io.kopra.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
 import io.kopra.api.ProcedureVersions;
@@ -26,6 +29,7 @@ import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.backup.storage.RetryPolicy;
+import io.kopra.backup.storage.ZipStore;
 import io.kopra.backup.task.TaskExecutor;
 import io.kopra.client.KopraClient;
 import java.io.UncheckedIOException;
@@ -89,8 +93,11 @@ public final class BackupCreator {
         return manifest.build();
     }
 
-    /** Copies a consistent cut of the cluster to a file, whose objects cannot be read before it is complete. */
-    public BackupManifest copyClusterToFile() {
+    /**
+     * Copies a consistent cut of the cluster to a file, whose objects cannot be read before it is complete. The cluster records the
+     * backup only if {@code finishFile} succeeds, whose result this returns.
+     */
+    public <T> T copyClusterToFile(Supplier<T> finishFile) {
         BackupManifest started = startBackup(new SecureRandom().nextLong(), Mode.FULL);
         long finishedBackupMillis = 0;
         try {
@@ -108,11 +115,30 @@ public final class BackupCreator {
             });
             checkCutIsHeld(started);
             repository.finishBackup(finished.build());
+            T result = runWhileRenewingCut(started, finishFile);
             finishedBackupMillis = started.getCreatedMillis();
-            return finished.build();
+            return result;
         } finally {
             endCut(started.getRunId(), finishedBackupMillis);
         }
+    }
+
+    /** Throws if the cluster has finished a backup at the repository's location, which now has no trace of any. */
+    public void checkRepositoryIsPresent() {
+        if (!repository.mayHaveBeenUsed()
+                && control.fetchCurrentMap()
+                        .getBackup()
+                        .getRepositoryHashesList()
+                        .contains(hashLocation())) {
+            throw new BackupException(
+                    "NOT_FOUND",
+                    "%s lacks the repository of the cluster's earlier backups. Mount its volume, or pass --new-repository"
+                            .formatted(repository.store()));
+        }
+    }
+
+    private long hashLocation() {
+        return Hashing.sha256().hashString(repository.store().toString(), UTF_8).asLong();
     }
 
     /**
@@ -328,7 +354,7 @@ public final class BackupCreator {
     private void endCut(long runId, long finishedBackupMillis) {
         boolean wasInterrupted = Thread.interrupted();
         try {
-            control.endCut(runId, finishedBackupMillis);
+            control.endCut(runId, finishedBackupMillis, repository.store() instanceof ZipStore ? 0 : hashLocation());
             if (!wasInterrupted) {
                 releaseBeforeImages(control, runner, progressPrinter);
             }

@@ -68,13 +68,14 @@ public final class ClusterControl {
         return result;
     }
 
-    /** Ends the cut of {@code runId}. {@code finishedBackupMillis} is the creation time of its backup, or 0 if that has failed. */
-    void endCut(long runId, long finishedBackupMillis) {
+    /** Ends the cut of {@code runId}. {@code finishedBackupMillis} is the creation time of its backup, or 0 if that has failed. {@code repositoryHash} is 0 for a file. */
+    void endCut(long runId, long finishedBackupMillis, long repositoryHash) {
         submitChange(MembershipChange.newBuilder()
                 .setBackup(BackupChange.newBuilder()
                         .setKind(BackupChange.Kind.END_CUT)
                         .setRunId(runId)
-                        .setFinishedBackupMillis(finishedBackupMillis))
+                        .setFinishedBackupMillis(finishedBackupMillis)
+                        .setRepositoryHash(repositoryHash))
                 .build());
     }
 

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Repeats a backup's revocations in the cluster that gets its data. A restore unrevokes no key. */
-final class RestoredRevocations {
+public final class RestoredRevocations {
     private RestoredRevocations() {}
 
     static void revokeKeys(ClusterControl control, BackupManifest manifest, Consumer<String> progressPrinter) {
@@ -20,7 +20,7 @@ final class RestoredRevocations {
     }
 
     /** A map that has the backup's run id descends from that of the cut, so it lacks only the keys that were unrevoked since. */
-    private static List<RevokedKey> listMissingKeys(ShardMap shardMap, BackupManifest manifest) {
+    public static List<RevokedKey> listMissingKeys(ShardMap shardMap, BackupManifest manifest) {
         if (shardMap.getBackup().getRecentCutRunIdsList().contains(manifest.getRunId())) {
             return List.of();
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.UnknownFieldSet;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.GroupEntry;
+import io.kopra.api.proto.Response;
 import io.kopra.backup.repository.MemoryStore;
 import io.kopra.backup.repository.PackWriter;
 import io.kopra.backup.repository.Repository;
@@ -37,6 +38,41 @@ class BackedUpGroupsTest {
             chunk.setCutPosition(cutPosition);
         }
         GroupEntry.Builder entry = GroupEntry.newBuilder().setGroupId("mailbox").setClientPosition(clientPosition);
+        Repository repository = new Repository(new MemoryStore());
+        PackWriter packs = new PackWriter(repository);
+        packs.writeChunk(entry, chunk.build());
+        packs.flushPack();
+
+        assertThat(BackedUpGroups.markIfUnwritten(repository, entry.build()).getIsUnwritten())
+                .isEqualTo(isUnwritten);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2, false, true",
+        "3, false, false", // A commit has taken a position
+        "2, true, false" // One hidden entry may be that of the erasure
+    })
+    void recognizesAGroupWhosePositionsAreThoseOfReads(int recordCount, boolean isErased, boolean isUnwritten) {
+        GroupChunk.Builder chunk = GroupChunk.newBuilder()
+                .setStoredState(UnknownFieldSet.newBuilder()
+                        .addField(
+                                72,
+                                UnknownFieldSet.Field.newBuilder().addVarint(2).build())
+                        .build()
+                        .toByteString());
+        for (int index = 0; index < recordCount; index++) {
+            chunk.addTransactionRowsBuilder()
+                    .setValue(Response.newBuilder()
+                            .setPosition(index)
+                            .setIsResultErased(isErased)
+                            .build()
+                            .toByteString());
+        }
+        GroupEntry.Builder entry = GroupEntry.newBuilder()
+                .setGroupId("mailbox")
+                .setClientPosition(1)
+                .setHistoryId(7);
         Repository repository = new Repository(new MemoryStore());
         PackWriter packs = new PackWriter(repository);
         packs.writeChunk(entry, chunk.build());

@@ -109,9 +109,6 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        // gRPC then tries the next IP address of a host name after 250 ms, instead of waiting for a silent one.
-        System.setProperty("GRPC_EXPERIMENTAL_ENABLE_NEW_PICK_FIRST", "true");
-        System.setProperty("GRPC_PF_USE_HAPPY_EYEBALLS", "true");
         CountDownLatch finished = new CountDownLatch(1);
         // A node handles signals itself.
         if (arguments.length == 0 || !arguments[0].equals("start")) {

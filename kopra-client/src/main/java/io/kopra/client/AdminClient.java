@@ -1,8 +1,6 @@
 package io.kopra.client;
 
 import io.grpc.CallOptions;
-import io.grpc.ConnectivityState;
-import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
@@ -32,7 +30,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +52,7 @@ public final class AdminClient implements AutoCloseable {
 
     private final ClientConfig config;
     private final ChannelFactory channelFactory;
-    private final Map<String, ManagedChannel> channelsByAddress = new HashMap<>();
+    private final Map<String, NodeChannel> channelsByAddress = new HashMap<>();
 
     public AdminClient(ClientConfig config) {
         this.config = config;
@@ -88,7 +88,7 @@ public final class AdminClient implements AutoCloseable {
                 GetShardMapRequest.newBuilder().setRequiresRunningNode(true).build();
         List<CompletableFuture<?>> calls = new ArrayList<>();
         for (String address : addresses) {
-            calls.add(fetchShardMap(address, timeout).thenAccept(anyAnswer::complete));
+            calls.add(fetchFromAnyMember(address, timeout).thenAccept(anyAnswer::complete));
             calls.add(callMethod(address, KopraGrpc.getGetShardMapMethod(), request, timeout)
                     .thenAccept(firstAnswer::complete));
         }
@@ -101,6 +101,22 @@ public final class AdminClient implements AutoCloseable {
             return null;
         });
         return firstAnswer;
+    }
+
+    /** The first member of a node may be empty while the others have the map. If none has, the failure is that of the first. */
+    private CompletableFuture<ShardMap> fetchFromAnyMember(String address, Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        Supplier<Duration> remainingTime = () -> Duration.ofNanos(deadlineNanos - System.nanoTime());
+        return fetchShardMap(address, timeout).exceptionallyCompose(failure -> {
+            CompletableFuture<ShardMap> answer = new CompletableFuture<>();
+            var unused = getStatus(address, remainingTime.get())
+                    .thenCompose(status -> CompletableFuture.allOf(status.getSiblingAddressesList().stream()
+                            .map(sibling ->
+                                    fetchShardMap(sibling, remainingTime.get()).thenAccept(answer::complete))
+                            .toArray(CompletableFuture<?>[]::new)))
+                    .whenComplete((unusedResult, unusedFailure) -> answer.completeExceptionally(failure));
+            return answer;
+        });
     }
 
     public CompletableFuture<ShardMap> fetchShardMap(String address, Duration timeout) {
@@ -154,8 +170,8 @@ public final class AdminClient implements AutoCloseable {
             String address, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
         CompletableFuture<R> result = new CompletableFuture<>();
         CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS);
-        ManagedChannel channel = getChannel(address);
-        ClientCalls.asyncUnaryCall(channel.newCall(method, options), request, new StreamObserver<R>() {
+        NodeChannel channel = getChannel(address);
+        StreamObserver<R> observer = new StreamObserver<>() {
             @Override
             public void onNext(R response) {
                 result.complete(response);
@@ -173,32 +189,41 @@ public final class AdminClient implements AutoCloseable {
 
             @Override
             public void onCompleted() {}
-        });
+        };
+        var unused = channel.awaitChannel(timeout)
+                .thenAccept(chosen -> ClientCalls.asyncUnaryCall(chosen.newCall(method, options), request, observer))
+                .exceptionally(failure -> {
+                    observer.onError(
+                            unwrapFailure(failure) instanceof TimeoutException
+                                    ? Status.DEADLINE_EXCEEDED.asException()
+                                    : failure);
+                    return null;
+                });
         return result;
     }
 
     @Override
     public synchronized void close() {
-        channelsByAddress.values().forEach(ManagedChannel::shutdownNow);
+        channelsByAddress.values().forEach(NodeChannel::shutdownNow);
         channelFactory.stopEventLoop();
     }
 
     /** Replaces a failed channel, which would otherwise refuse calls during gRPC's reconnect backoff. */
-    private synchronized ManagedChannel getChannel(String address) {
-        ManagedChannel channel = channelsByAddress.get(address);
-        if (channel != null && channel.getState(false) != ConnectivityState.TRANSIENT_FAILURE) {
+    private synchronized NodeChannel getChannel(String address) {
+        NodeChannel channel = channelsByAddress.get(address);
+        if (channel != null && !channel.hasFailed()) {
             return channel;
         }
         if (channel != null) {
             channel.shutdown();
         }
-        channel = channelFactory.createChannel(address);
+        channel = channelFactory.openChannel(address);
         channelsByAddress.put(address, channel);
         return channel;
     }
 
     /** The channel's certificate may have expired, and the next channel uses the renewed files. */
-    private synchronized void discardChannel(String address, ManagedChannel channel) {
+    private synchronized void discardChannel(String address, NodeChannel channel) {
         channelsByAddress.remove(address, channel);
         channel.shutdown();
     }

@@ -1,6 +1,5 @@
 package io.kopra.client;
 
-import io.grpc.ManagedChannel;
 import io.kopra.client.config.Channels;
 import io.kopra.client.config.ConfigException;
 import io.kopra.client.config.TlsFiles;
@@ -45,13 +44,16 @@ final class ChannelFactory {
     }
 
     /** A new channel uses renewed TLS files. Calls must not be concurrent. */
-    ManagedChannel createChannel(String nodeAddress) {
+    NodeChannel openChannel(String nodeAddress) {
         reloadTlsFiles();
-        return Channels.createChannelBuilder(nodeAddress, config.getDialAddress(nodeAddress), sslContext, eventLoops)
-                .build();
+        SslContext context = sslContext;
+        return NodeChannel.openChannel(
+                config.getDialAddress(nodeAddress),
+                dialAddress -> Channels.createChannelBuilder(nodeAddress, dialAddress, context, eventLoops)
+                        .build());
     }
 
-    /** Like {@link #createChannel}; see {@link StreamDialer#connectStream}. */
+    /** Like {@link #openChannel}; see {@link StreamDialer#connectStream}. */
     void connectStream(FramedStream stream, String nodeAddress, Runnable onConnected) {
         reloadTlsFiles();
         new StreamDialer(getEventLoop(), sslContext, StreamDialer.HANDSHAKE_TIMEOUT_MILLIS)

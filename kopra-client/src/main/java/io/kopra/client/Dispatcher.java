@@ -258,6 +258,11 @@ final class Dispatcher implements NodeEndpoint.Listener {
         router.adoptShardMap(shardMap);
     }
 
+    @Override
+    public void handleSiblings(NodeEndpoint endpoint, List<String> addresses) {
+        router.addSiblingSeeds(endpoint, addresses);
+    }
+
     /** If this release fails too, the pin expires. */
     @Override
     public void handleUnusedPin(String groupId, long pinId) {
@@ -317,6 +322,11 @@ final class Dispatcher implements NodeEndpoint.Listener {
             }
         }
         operation.hasNoUsableEndpoint = true;
+        if (operation.retryState.getResponse().getError().getIsFromOtherCluster()
+                && endpoints.stream().allMatch(NodeEndpoint::isOfOtherCluster)) {
+            finishOperation(operation);
+            return;
+        }
         String suspicionCause = endpoints.isEmpty() ? null : endpoints.get(0).getSuspicionCause();
         if (suspicionCause != null) {
             operation.retryState.handleUnsentCopy(suspicionCause);

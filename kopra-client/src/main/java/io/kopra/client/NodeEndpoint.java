@@ -5,6 +5,7 @@ import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.ResponseBatch;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.StreamKind;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ final class NodeEndpoint implements BatchStream.Listener {
         void handleShardMapVersion(BatchStream stream, long version);
 
         void handleShardMap(ShardMap shardMap);
+
+        /** {@code endpoint} is an empty member, and {@code addresses} are the other members of its node. */
+        void handleSiblings(NodeEndpoint endpoint, List<String> addresses);
 
         /** See {@link BatchStream.Listener#handleUnusedPin}. */
         void handleUnusedPin(String groupId, long pinId);
@@ -65,6 +69,7 @@ final class NodeEndpoint implements BatchStream.Listener {
     private int bulkSilentTickCount;
     private long suspicionNanos;
     private boolean lacksShardMap;
+    private boolean isOfOtherCluster;
     private long noMajorityEndNanos = System.nanoTime();
     private boolean lacksMajority;
     private boolean hasAnswered;
@@ -106,7 +111,12 @@ final class NodeEndpoint implements BatchStream.Listener {
 
     /** Returns whether the node can neither serve a request nor send a newer shard map, as far as is known. */
     boolean isOutOfService() {
-        return suspicionCause != null || lacksShardMap;
+        return suspicionCause != null || lacksShardMap || isOfOtherCluster;
+    }
+
+    /** Returns whether the latest response on the present connection was the refusal of another cluster's node. */
+    boolean isOfOtherCluster() {
+        return isOfOtherCluster;
     }
 
     /** Returns the shorter round trip of the last two probes, or {@code Long.MAX_VALUE} before the first. */
@@ -257,6 +267,7 @@ final class NodeEndpoint implements BatchStream.Listener {
             suspicionCause = null;
             lacksShardMap = batch.getShardMapVersion() == 0;
             if (batch.getResponsesCount() > 0) {
+                isOfOtherCluster = batch.getResponses(0).getError().getIsFromOtherCluster();
                 lacksMajority = batch.getResponsesList().stream()
                         .allMatch(response -> response.getError().getCode() == ErrorCode.NO_MAJORITY);
                 noMajorityEndNanos = System.nanoTime() + (lacksMajority ? NO_MAJORITY_NANOS : 0);
@@ -270,7 +281,12 @@ final class NodeEndpoint implements BatchStream.Listener {
                 minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
                 siteDistance.addSample(getRoundTripNanos());
             }
-            listener.handleShardMapVersion(stream, batch.getShardMapVersion());
+            if (redirect.getSiblingAddressesCount() > 0) {
+                listener.handleSiblings(this, redirect.getSiblingAddressesList());
+            }
+            if (!isOfOtherCluster) {
+                listener.handleShardMapVersion(stream, batch.getShardMapVersion());
+            }
         }
     }
 
@@ -303,6 +319,7 @@ final class NodeEndpoint implements BatchStream.Listener {
                 reconnectNanos = System.nanoTime() + RECONNECT_DELAY_NANOS;
             }
             hasAnswered = false;
+            isOfOtherCluster = false;
             redirect = Redirect.getDefaultInstance();
             closeBulkStream("the main connection failed");
         } else if (stream.equals(bulkStream)) {

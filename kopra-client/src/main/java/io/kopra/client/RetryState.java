@@ -77,6 +77,9 @@ public final class RetryState {
             replaceCommit(request.getCommit().toBuilder().setRetryToken(retryToken));
             return recordFailure(newResponse, 0, Step.BACK_OFF);
         }
+        if (newResponse.getError().getIsFromOtherCluster()) {
+            return recordFailure(newResponse, 1, Step.TRY_NEXT_NODE);
+        }
         ErrorCode code = newResponse.getError().getCode();
         hasUnavailableAnswer |= code == ErrorCode.NO_MAJORITY || code == ErrorCode.UNAVAILABLE;
         return switch (code) {

@@ -175,6 +175,18 @@ final class Router {
         return shardMap == null ? 0 : shardMap.getVersion();
     }
 
+    /** Until the first shard map, uses {@code addresses} as further seeds of the site of {@code seed}. */
+    void addSiblingSeeds(NodeEndpoint seed, List<String> addresses) {
+        if (shardMap == null) {
+            Route seedRoute = routesByShard.get(0);
+            List<NodeEndpoint> endpoints =
+                    seedRoute.localEndpoints.contains(seed) ? seedRoute.localEndpoints : seedRoute.remoteEndpoints;
+            addresses.stream()
+                    .filter(address -> !endpointsByAddress.containsKey(address))
+                    .forEach(address -> endpoints.add(endpointsByAddress.computeIfAbsent(address, endpointFactory)));
+        }
+    }
+
     /** Ignores a map that is not newer, or that belongs to another cluster than the first one. */
     void adoptShardMap(ShardMap newMap) {
         if (newMap.getVersion() <= getShardMapVersion()

@@ -19,6 +19,7 @@ import io.kopra.api.proto.GetShardMapRequest;
 import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
@@ -384,6 +385,32 @@ class RoutingTest extends FakeClusterFixture {
         home.handler = request -> FakeNode.BREAK_STREAM;
 
         assertThat(commitEmptyWrite(TIMEOUT).requireCommitted().position()).isEqualTo(2);
+    }
+
+    @Test
+    void failsForAnotherClusterOnlyIfEveryNodeBelongsToOne() {
+        Response.Builder denial = createError(ErrorCode.PERMISSION_DENIED).toBuilder();
+        denial.getErrorBuilder().setIsFromOtherCluster(true);
+        home.handler = request -> denial.build();
+        assertThat(commitEmptyWrite(TIMEOUT)).isInstanceOf(Committed.class);
+
+        setHandlers(request -> denial.build());
+        assertThat(commitEmptyWrite(Duration.ofHours(1)))
+                .isInstanceOfSatisfying(
+                        Refused.class,
+                        refused -> assertThat(refused.error().getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED));
+    }
+
+    @Test
+    void usesTheOtherMembersOfAnEmptySeed() {
+        home.handler = request -> createError(ErrorCode.UNAVAILABLE);
+        home.redirect = Redirect.newBuilder()
+                .addSiblingAddresses(nodes.get(1).getAddress())
+                .build();
+        client.close();
+        client = new KopraClient(new ClientConfig("a", Map.of("a", List.of(home.getAddress())), null, Map.of()));
+
+        assertThat(commitEmptyWrite(TIMEOUT)).isInstanceOf(Committed.class);
     }
 
     private Server startGrpcServer() throws IOException {

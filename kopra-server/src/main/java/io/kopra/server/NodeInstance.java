@@ -336,7 +336,12 @@ final class NodeInstance {
 
     @SuppressWarnings("ReferenceEquality") // Runs in each iteration, and equals() would compare every shard.
     private void publishRouting() {
-        monitor.publishRedirect(node.getRedirect());
+        monitor.publishRedirect(
+                monitor.getShardMap().getVersion() == 0
+                        ? node.getRedirect().toBuilder()
+                                .addAllSiblingAddresses(resources.getSiblingAddresses())
+                                .build()
+                        : node.getRedirect());
         ShardMap shardMap = Objects.requireNonNullElse(node.getShardMap(), ShardMap.getDefaultInstance());
         if (shardMap != monitor.getShardMap()) {
             localClockTrust.checkMembers(shardMap);
@@ -345,8 +350,10 @@ final class NodeInstance {
     }
 
     private NodeStatus.Builder readStatus() {
+        NodeTls tls = resources.getTls();
         return node.getStatus().toBuilder()
                 .setRelease(Release.NAME)
+                .setKeyHash(tls == null ? "" : tls.getKeyHash())
                 .setRevocationMapVersion(rpcServer.getRevocationMapVersion())
                 .putAllMemoryBytes(memory.listUsedBytes())
                 .addAllProblems(listProblems())

@@ -9,14 +9,17 @@ import io.kopra.api.proto.GroupEntry;
 import io.kopra.api.proto.PackRecord;
 import io.kopra.api.proto.PartitionIndex;
 import io.kopra.backup.storage.BackupException;
+import io.kopra.backup.storage.ConcurrentTasks;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A finished backup. Finding a group reads one index. Thread-safe. */
 public final class Backup {
     private static final int MAX_CACHED_GROUPS = 1 << 20;
+    private static final int MAX_CONCURRENT_PACK_READS = 8;
 
     private final Repository repository;
     private final BackupManifest manifest;
@@ -64,6 +67,27 @@ public final class Backup {
                         "a pack of index %d of backup %s is missing or damaged"
                                 .formatted(partition.index(), manifest.getBackupId()));
             }
+        }
+    }
+
+    Set<Long> listPackIds() {
+        return listPartitions().stream()
+                .flatMap(partition -> readIndex(partition.index()).getGroupsList().stream())
+                .flatMap(group -> group.getPackIdsList().stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** Reads each pack of this backup outside {@code skippedPackIds}, and throws if one is damaged. */
+    void checkPacksExcept(Set<Long> skippedPackIds) {
+        for (Partition partition : listPartitions()) {
+            ConcurrentTasks.runForEach(readIndex(partition.index()).getPacksList(), MAX_CONCURRENT_PACK_READS, pack -> {
+                if (!skippedPackIds.contains(pack.getPackId()) && !repository.checkPack(pack)) {
+                    throw BackupException.createDamageException(
+                            repository.store(),
+                            "pack %s of backup %s fails its checksum"
+                                    .formatted(Repository.formatPackName(pack.getPackId()), manifest.getBackupId()));
+                }
+            });
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +47,16 @@ public record BackupDeleter(Repository repository) {
         return unfinishedIds.isEmpty() ? new Result(0, null) : deleteBackups(unfinishedIds);
     }
 
-    /** Refuses to delete a finished backup while another may be running, which probably reuses its packs. */
     public Result deleteBackups(List<String> backupIds) {
+        return deleteBackups(backupIds, (_, deletion) -> deletion.run());
+    }
+
+    /**
+     * Refuses to delete a finished backup while another may be running, which probably reuses its packs.
+     *
+     * @param guard gets each id with the step that ends that backup's existence, and runs it or throws
+     */
+    public Result deleteBackups(List<String> backupIds, BiConsumer<String, Runnable> guard) {
         // Before the catalog, because a backup's started manifest is older than its id marker.
         Set<String> markedIds = repository.listIds(Repository.IDS);
         Repository.Catalog catalog = repository.readCatalog();
@@ -67,11 +76,13 @@ public record BackupDeleter(Repository repository) {
             checkNoBackupIsRunning(catalog);
         }
         for (String backupId : backupIds) {
-            try {
-                repository.putMarker(Repository.DELETED + "/" + backupId);
-            } catch (UncheckedIOException _) {
-                deleteWithoutTombstone(backupId, markedIds.contains(backupId));
-            }
+            guard.accept(backupId, () -> {
+                try {
+                    repository.putMarker(Repository.DELETED + "/" + backupId);
+                } catch (UncheckedIOException _) {
+                    deleteWithoutTombstone(backupId, markedIds.contains(backupId));
+                }
+            });
         }
         removeDeletedBackups();
         for (String backupId : backupIds) {
@@ -195,7 +206,7 @@ public record BackupDeleter(Repository repository) {
     private Set<Long> removeUnusedPacks() {
         // Before the packs, so that a pack that they name and that is not listed is gone for good.
         List<Long> earlierListIds = repository.listNumbers(Repository.GARBAGE);
-        List<Long> damagedPackIds = repository.listNumbers(Repository.DAMAGED);
+        Set<Long> markedPackIds = repository.listMarkedPackIds();
         Set<Long> remainingIds = repository.listPackSizes().keySet();
         Set<Long> unusedIds = new HashSet<>(remainingIds);
         Set<IndexName> readNames = new HashSet<>();
@@ -212,9 +223,10 @@ public record BackupDeleter(Repository repository) {
             repository.store().deleteObject(listName);
             unusedIds.forEach(remainingIds::remove);
         }
-        deleteObjects(damagedPackIds.stream()
+        deleteObjects(markedPackIds.stream()
                 .filter(packId -> !remainingIds.contains(packId))
-                .map(packId -> Repository.formatNumberedName(Repository.DAMAGED, packId)));
+                .flatMap(packId -> Stream.of(Repository.DAMAGED, Repository.UNREADABLE)
+                        .map(directoryName -> Repository.formatNumberedName(directoryName, packId))));
         deleteObjects(earlierListIds.stream()
                 .filter(listId -> isObsolete(listId, remainingIds))
                 .map(listId -> Repository.formatNumberedName(Repository.GARBAGE, listId)));

@@ -74,6 +74,7 @@ public final class BackupWriter {
      */
     public BackupManifest writeBackup(PartitionCopier copier, Runnable checkCutIsHeld) {
         putMissingIdMarkers();
+        repository.confirmFinishedBackups();
         List<Partition> partitions = Partition.listPartitions(started);
         for (int attemptCount = 0; ; attemptCount++) {
             repository.checkBackupExists(started.getBackupId());
@@ -125,8 +126,7 @@ public final class BackupWriter {
                 .toList();
         Map<Long, Long> packSizes = repository.listPackSizes();
         garbageIds.forEach(packSizes::remove);
-        return new Inventory(
-                indexNames, packSizes, Sets.newConcurrentHashSet(repository.listNumbers(Repository.DAMAGED)));
+        return new Inventory(indexNames, packSizes, Sets.newConcurrentHashSet(repository.listMarkedPackIds()));
     }
 
     /** Returns the totals and the id of an index whose packs are all usable. */
@@ -198,6 +198,7 @@ public final class BackupWriter {
             repository.store().deleteObject(Repository.FINISHED + "/" + backupId);
             throw repository.createNotFoundException(Repository.STARTED, backupId);
         }
+        repository.confirmBackup(backupId);
         return finished.build();
     }
 }

@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -37,12 +38,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code started/BACKUP}: the manifest without totals, before the backup's other objects.
- *   <li>{@code ids/BACKUP}: a marker that a delete removes last, so that it can be repeated without a tombstone.
+ *   <li>{@code ids/BACKUP}: a marker that a delete removes last, so that it can be repeated without a tombstone. Its content
+ *       tells whether the backup is confirmed: a command has seen both of its manifests.
  *   <li>{@code packs/XX/PACK}: chunks and chunk lists of any groups. See {@link FrameCipher}.
  *   <li>{@code indexes/BACKUP.INDEX.PARTITION}: where each group of a run of shards has its chunks.
  *   <li>{@code finished/BACKUP}: the manifest, which names its indexes.
  *   <li>{@code deleted/BACKUP}: a tombstone. The backup no longer exists, whichever of its objects do.
- *   <li>{@code garbage/LIST} and {@code damaged/PACK}: packs that no new backup may use.
+ *   <li>{@code garbage/LIST}, {@code damaged/PACK} and {@code unreadable/PACK}: packs that no new backup may use.
  *   <li>{@code leases/RUN}: see {@link CutLease}.
  * </ul>
  */
@@ -57,9 +59,13 @@ public record Repository(ObjectStore store) implements AutoCloseable {
     static final String PACKS = "packs";
     static final String GARBAGE = "garbage";
     static final String DAMAGED = "damaged";
+    static final String UNREADABLE = "unreadable";
 
     private static final int MIN_FORMAT_VERSION = 2;
     private static final ByteString MARKER_CONTENT = ByteString.copyFromUtf8("\n");
+    private static final ByteString CONFIRMED_MARKER_CONTENT = ByteString.copyFromUtf8("confirmed\n");
+
+    /** Release 0.6.0 recorded a read error as a marker in {@link #DAMAGED} with this content. */
     private static final ByteString READ_ERROR_MARKER_CONTENT = ByteString.copyFromUtf8("unreadable\n");
 
     /** The ids of a repository's backups in ascending order, which is that of their starts. */
@@ -112,13 +118,46 @@ public record Repository(ObjectStore store) implements AutoCloseable {
     /** Returns whether the backup was started here, and is not deleted. */
     public boolean hasBackup(String backupId) {
         // In this order, because a delete removes the tombstone last.
-        return !hasObject(DELETED, backupId) && (hasObject(STARTED, backupId) || !lacksNamedIndex(backupId));
+        return !hasObject(DELETED, backupId) && (hasObject(STARTED, backupId) || !isRemnant(backupId));
     }
 
     /** Returns whether the finished manifest arrived after a delete had removed the started one and an index. */
     private boolean isOrphanManifest(String backupId) {
         Boolean hasStartedManifest = BackupException.findReadable(() -> hasObject(STARTED, backupId));
-        return hasStartedManifest != null && !hasStartedManifest && lacksNamedIndex(backupId);
+        return hasStartedManifest != null && !hasStartedManifest && isRemnant(backupId);
+    }
+
+    /** For a backup without a started manifest. A confirmed one with a finished manifest is damaged, and not deleted. */
+    private boolean isRemnant(String backupId) {
+        return lacksNamedIndex(backupId) && !(isConfirmed(backupId) && hasObject(FINISHED, backupId));
+    }
+
+    private boolean isConfirmed(String backupId) {
+        byte[] marker = BackupIds.isValidId(backupId)
+                ? BackupException.findReadable(() -> store.readObject(IDS + "/" + backupId))
+                : null;
+        return marker != null && CONFIRMED_MARKER_CONTENT.equals(ByteString.copyFrom(marker));
+    }
+
+    /** Call it after both manifests were seen. A failure is ignored, since the next backup repeats it. */
+    void confirmBackup(String backupId) {
+        try {
+            store.putObjectOnce(IDS + "/" + backupId, CONFIRMED_MARKER_CONTENT);
+        } catch (UncheckedIOException _) {
+            // The backup is complete without it.
+        }
+    }
+
+    /** Confirms the backups of earlier releases, and those whose command has stopped just before it. */
+    void confirmFinishedBackups() {
+        Set<String> backupIds = listBaseIds(readCatalog());
+        backupIds.retainAll(listIds(FINISHED));
+        store.visitObjects(IDS, (name, sizeBytes) -> {
+            if (sizeBytes == CONFIRMED_MARKER_CONTENT.size()) {
+                backupIds.remove(name.substring(IDS.length() + 1));
+            }
+        });
+        backupIds.forEach(this::confirmBackup);
     }
 
     /**
@@ -263,7 +302,7 @@ public record Repository(ObjectStore store) implements AutoCloseable {
             frames = store.readRange(name, firstOffset, length);
         } catch (UncheckedIOException exception) {
             String message = describeObject(name) + " is unreadable: " + exception.getMessage()
-                    + recordDamage(packId, READ_ERROR_MARKER_CONTENT);
+                    + recordDamage(packId, UNREADABLE);
             throw new UncheckedIOException(message, new IOException(message, exception));
         }
         if (frames == null) {
@@ -295,14 +334,14 @@ public record Repository(ObjectStore store) implements AutoCloseable {
 
     private BackupException reportDamage(long packId, String problem) {
         return BackupException.createDamageException(
-                describeObject(formatPackName(packId)), problem + recordDamage(packId, MARKER_CONTENT));
+                describeObject(formatPackName(packId)), problem + recordDamage(packId, DAMAGED));
     }
 
     /** Marks the pack if the reader may write to the repository. Otherwise returns advice for the error message. */
-    private String recordDamage(long packId, ByteString markerContent) {
+    private String recordDamage(long packId, String directoryName) {
         try {
             if (!(store instanceof ZipStore)) {
-                markDamaged(packId, markerContent);
+                putMarker(formatNumberedName(directoryName, packId));
             }
             return "";
         } catch (UncheckedIOException exception) {
@@ -320,7 +359,7 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         boolean isIntact =
                 content.length == pack.getSizeBytes() && Frames.computeChecksum(content) == pack.getChecksum();
         if (!isIntact) {
-            markDamaged(pack.getPackId(), MARKER_CONTENT);
+            putMarker(formatNumberedName(DAMAGED, pack.getPackId()));
         }
         return isIntact;
     }
@@ -330,25 +369,30 @@ public record Repository(ObjectStore store) implements AutoCloseable {
         String markerName = formatNumberedName(DAMAGED, pack.getPackId());
         try {
             byte[] marker = store.readObject(markerName);
-            if (marker == null) {
-                return true;
-            }
-            if (!ByteString.copyFrom(marker).equals(READ_ERROR_MARKER_CONTENT) || !checkPack(pack)) {
+            if ((marker != null && !ByteString.copyFrom(marker).equals(READ_ERROR_MARKER_CONTENT))
+                    || !checkPack(pack)) {
                 return false;
             }
-            store.deleteObject(markerName);
+            store.deleteObject(formatNumberedName(UNREADABLE, pack.getPackId()));
+            if (marker != null) {
+                store.deleteObject(markerName);
+            }
             return true;
         } catch (UncheckedIOException _) {
             return false;
         }
     }
 
-    /** A read error's marker can be cleared, so it must not replace one for damage. */
-    private synchronized void markDamaged(long packId, ByteString markerContent) {
-        String markerName = formatNumberedName(DAMAGED, packId);
-        if (markerContent.equals(MARKER_CONTENT) || store.readObject(markerName) == null) {
-            store.putObject(markerName, markerContent);
-        }
+    /** Returns the packs that are recorded as damaged or unreadable. */
+    Set<Long> listMarkedPackIds() {
+        return Stream.of(DAMAGED, UNREADABLE)
+                .flatMap(directoryName -> listNumbers(directoryName).stream())
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** Returns whether a backup was ever started here, or the store cannot tell. */
+    public boolean mayHaveBeenUsed() {
+        return store.mayHaveHadObjects(STARTED);
     }
 
     void putMarker(String name) {

@@ -13,6 +13,8 @@ import java.util.function.Supplier;
 /**
  * Keeps a backup from being deleted under a restore. The command holds a {@link CutLease} whose number derives from the backup's
  * id in its high half, and from what it restores in its low half. It leaves the lease if its run is unfinished, and so may need the backup again.
+ *
+ * <p>A delete holds a lease too, whose low half is 0. Each side writes its own lease and then looks for the other's, so they never both proceed.
  */
 public record RestoreLeases(Repository repository) {
     /** No repeat of the run can succeed after these. */
@@ -21,7 +23,7 @@ public record RestoreLeases(Repository repository) {
     /** Runs {@code restore} without a lease if the repository refuses one, as a read-only one does. */
     public <T> T callWithLease(
             String backupId, List<String> scope, Consumer<String> progressPrinter, Supplier<T> restore) {
-        long leaseId = (long) hashText(backupId) << Integer.SIZE | Integer.toUnsignedLong(hashText(scope.toString()));
+        long leaseId = computeDeleteLeaseId(backupId) | Math.max(1, Integer.toUnsignedLong(hashText(scope.toString())));
         CutLease lease;
         try {
             lease = CutLease.acquireLease(repository, leaseId, CutLease.TIMEOUT);
@@ -32,6 +34,13 @@ public record RestoreLeases(Repository repository) {
         }
         try (lease) {
             try {
+                var _ = CutLease.waitUntilStopped(
+                        repository,
+                        computeDeleteLeaseId(backupId),
+                        CutLease.TIMEOUT,
+                        progressPrinter,
+                        "Backup %s is being deleted".formatted(backupId));
+                repository.checkBackupExists(backupId);
                 T result = restore.get();
                 lease.deleteLease();
                 return result;
@@ -40,6 +49,29 @@ public record RestoreLeases(Repository repository) {
                     lease.deleteLease();
                 }
                 throw exception;
+            }
+        }
+    }
+
+    /** Runs {@code deletion}, unless a restore has a lease of the backup. It is a guard for {@link BackupDeleter}. */
+    public void runWithoutRestore(String backupId, Runnable deletion) {
+        CutLease lease = null;
+        try {
+            lease = CutLease.acquireLease(repository, computeDeleteLeaseId(backupId), CutLease.TIMEOUT);
+        } catch (UncheckedIOException _) {
+            // A full repository must allow a delete. It refuses a new restore's lease too, and that restore warns of
+            // it.
+        }
+        try {
+            if (hasLease(backupId)) {
+                throw new BackupException(
+                        "INVALID_REQUEST",
+                        "A restore of backup %s has started; wait until it ends, or stop it".formatted(backupId));
+            }
+            deletion.run();
+        } finally {
+            if (lease != null) {
+                lease.deleteLease();
             }
         }
     }
@@ -61,8 +93,13 @@ public record RestoreLeases(Repository repository) {
 
     private List<Long> listLeaseIds(String backupId) {
         return repository.listNumbers(CutLease.LEASES).stream()
-                .filter(leaseId -> (int) (leaseId >> Integer.SIZE) == hashText(backupId))
+                .filter(leaseId -> (int) (leaseId >> Integer.SIZE) == hashText(backupId)
+                        && leaseId != computeDeleteLeaseId(backupId))
                 .toList();
+    }
+
+    private static long computeDeleteLeaseId(String backupId) {
+        return (long) hashText(backupId) << Integer.SIZE;
     }
 
     private static int hashText(String text) {

@@ -1,17 +1,22 @@
 package io.kopra.backup.repository;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.backup.storage.BackupException;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Keeps the last finished backup of each of the latest {@code dailyCount} days and {@code weeklyCount} weeks that have one.
@@ -26,16 +31,27 @@ public record RetentionPolicy(int dailyCount, int weeklyCount) {
                 return;
             }
             Set<String> finishedIds = repository.readCatalog().finishedIds();
-            Set<Long> markedPackIds = new HashSet<>(repository.listNumbers(Repository.DAMAGED));
+            Set<Long> markedPackIds = repository.listMarkedPackIds();
             Map<Long, Long> packSizes =
                     Maps.filterKeys(repository.listPackSizes(), packId -> !markedPackIds.contains(packId));
+            Deque<String> unprotectedIds = deletedBackupIds.stream()
+                    .filter(finishedIds::contains)
+                    .collect(Collectors.toCollection(ArrayDeque::new));
             for (String backupId : keptBackupIds) {
                 if (finishedIds.contains(backupId)) {
+                    List<String> replacedIds = new ArrayList<>();
+                    while (!unprotectedIds.isEmpty() && unprotectedIds.element().compareTo(backupId) < 0) {
+                        replacedIds.add(unprotectedIds.remove());
+                    }
                     try {
                         Backup backup = repository.openBackup(backupId);
                         // A marker may record only a read error, or the operator may have put back a good copy.
                         backup.recheckMarkedPacks(markedPackIds);
                         backup.checkIndexesAndPacks(packSizes);
+                        if (!replacedIds.isEmpty()) {
+                            // Damage in a pack that each replaced backup shares makes none of them the last intact one.
+                            backup.checkPacksExcept(findSharedPackIds(repository, replacedIds));
+                        }
                     } catch (BackupException exception) {
                         throw new BackupException(
                                 exception.getCode(),
@@ -44,6 +60,17 @@ public record RetentionPolicy(int dailyCount, int weeklyCount) {
                     }
                 }
             }
+        }
+
+        /** Returns the packs that each of the backups uses. One whose indexes are unreadable shares none. */
+        private static Set<Long> findSharedPackIds(Repository repository, List<String> backupIds) {
+            return backupIds.stream()
+                    .map(backupId -> Objects.requireNonNullElse(
+                            BackupException.findReadable(
+                                    () -> repository.openBackup(backupId).listPackIds()),
+                            Set.<Long>of()))
+                    .reduce((first, second) -> Set.copyOf(Sets.intersection(first, second)))
+                    .orElseThrow();
         }
     }
 

@@ -185,6 +185,11 @@ final class DirectoryStore implements ObjectStore {
     }
 
     @Override
+    public boolean mayHaveHadObjects(String directoryName) {
+        return callFileSystem(directoryName, _ -> !Files.notExists(root.resolve(directoryName)));
+    }
+
+    @Override
     public long getProgressCount() {
         return totalProgressCount.get();
     }

@@ -67,6 +67,11 @@ public interface ObjectStore extends AutoCloseable {
         return names.stream().sorted().toList();
     }
 
+    /** Returns false only if no object was ever written under {@code directoryName}, as below a bare mount point. */
+    default boolean mayHaveHadObjects(String directoryName) {
+        return true;
+    }
+
     /** Deletes the object durably. Does nothing if there is no such object. */
     void deleteObject(String name);
 

@@ -3,8 +3,10 @@ package io.kopra.backup.task;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.kopra.api.KopraException;
+import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Consistency;
+import io.kopra.api.proto.ErasedResult;
 import io.kopra.api.proto.ExportGroup;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.Query;
@@ -53,9 +55,11 @@ public record GroupClient(KopraClient client, Duration timeout, IntConsumer byte
         return response.getPosition() > 0 && !head.getIsDeleted() && !head.getIsUnwritten();
     }
 
-    /** Returns whether a deletion has removed what the group had committed at {@code position}, and no restore has followed. */
-    public boolean isDeletedSince(String groupId, long position) {
-        return position < parseChunk(readHead(groupId, 0)).getDeletionPosition();
+    /** Returns what the group retains of the erased result of {@code id}. */
+    public ErasedResult readErasedResult(String groupId, TransactionId id) {
+        ExportGroup.Builder query =
+                ExportGroup.newBuilder().setOmitsContents(true).setErasedTransactionId(id.bytes());
+        return parseChunk(executeRead(groupId, createExport(query))).getErasedResult();
     }
 
     /** Returns whether the group has an unfinished restore, or is served by a node of 0.6.0, whose export does not tell. */

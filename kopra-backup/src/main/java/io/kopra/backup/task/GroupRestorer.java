@@ -113,7 +113,7 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
             request.setStoredState(chunk.getStoredState());
         }
         if (template.getGeneration() == 0) {
-            return request;
+            return request.addAllFiredTimerRows(chunk.getFiredTimerRowsList());
         }
         for (ExportedMessage message : chunk.getMessagesList()) {
             List<String> receiverGroupIds = message.getUndelivered().getReceiverGroupIdsList().stream()
@@ -173,7 +173,8 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
                 && settings.getPlacementSitesList().containsAll(fullSites)) {
             SetPlacement.Builder placement = SetPlacement.newBuilder()
                     .setHomeSite(settings.getSourceSiteNames(chunk.getHomeSite()))
-                    .addAllFullSites(fullSites);
+                    .addAllFullSites(fullSites)
+                    .setIsForRestore(true);
             client.executeCommit(groupId, CommitRequest.newBuilder().setSetPlacement(placement));
         }
     }

@@ -500,7 +500,7 @@ class CommitProtocolTest {
 
         assertThat(findPackName(repository.openBackup(NEW_ID).readIndex(0)).equals(packName))
                 .isEqualTo(isIntact);
-        assertThat(store.listNames("damaged")).hasSize(isIntact ? 0 : 1);
+        assertThat(repository.listMarkedPackIds()).hasSize(isIntact ? 0 : 1);
     }
 
     private BackupDeleter.Result deleteWithoutWrites(Repository target, String backupId) {

@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.proto.ChunkExtent;
 import io.kopra.api.proto.PackRecord;
 import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,5 +42,35 @@ class DamageMarkerTest {
 
         assertThat(repository.clearReadError(pack)).isFalse();
         assertThat(store.listNames(Repository.DAMAGED)).hasSize(1);
+    }
+
+    @Test
+    void damageStaysRecordedIfItIsFoundJustBeforeTheMarkerOfAReadError() {
+        MemoryStore store = new MemoryStore();
+        Repository repository = new Repository(store);
+        byte[] content = {1, 2, 3};
+        PackRecord pack = PackRecord.newBuilder()
+                .setPackId(PACK_ID)
+                .setSizeBytes(content.length)
+                .setChecksum(Frames.computeChecksum(content))
+                .build();
+        List<ChunkExtent> extents = List.of(ChunkExtent.newBuilder()
+                .setPackId(PACK_ID)
+                .setLength(content.length)
+                .setChecksum(pack.getChecksum() + 1)
+                .build());
+        String packName = Repository.formatPackName(PACK_ID);
+        store.putObject(packName, ByteString.copyFrom(content));
+        Predicate<String> findDamageBeforeWrite = _ -> {
+            assertThatThrownBy(() -> repository.readFrames(extents)).hasMessageContaining("checksum mismatch");
+            return false;
+        };
+        Repository failingRepository = new Repository(new FailingStore(store, findDamageBeforeWrite, packName::equals));
+
+        assertThatThrownBy(() -> failingRepository.readFrames(extents)).hasMessageContaining("is unreadable");
+
+        assertThat(repository.clearReadError(pack))
+                .as("the clearing of the marker")
+                .isFalse();
     }
 }

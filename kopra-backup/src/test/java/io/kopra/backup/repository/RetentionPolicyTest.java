@@ -142,6 +142,33 @@ class RetentionPolicyTest {
         assertThatThrownBy(() -> selection.checkKeptBackups(repository)).hasMessageContaining("Deleted nothing");
     }
 
+    @Test
+    void deleteAndRestoreOfOneBackupNeverBothProceed() {
+        BackupManifest manifest = startBackup("own", "01T00:00");
+        repository.finishBackup(manifest);
+        String backupId = manifest.getBackupId();
+        RestoreLeases leases = new RestoreLeases(repository);
+        Supplier<BackupDeleter.Result> delete =
+                () -> new BackupDeleter(repository).deleteBackups(List.of(backupId), leases::runWithoutRestore);
+
+        // The delete has passed its first check when the restore starts.
+        assertThatThrownBy(() -> leases.callWithLease(backupId, List.of("group"), _ -> {}, delete))
+                .hasMessageContaining("has started");
+        leases.removeStoppedLeases(backupId, _ -> {});
+
+        // The restore starts between the last check of the delete and its tombstone.
+        List<String> restoredIds = new ArrayList<>();
+        leases.runWithoutRestore(
+                backupId,
+                () -> assertThatThrownBy(() -> leases.callWithLease(
+                                backupId,
+                                List.of("group"),
+                                _ -> repository.putMarker(Repository.DELETED + "/" + backupId),
+                                () -> restoredIds.add(backupId)))
+                        .isInstanceOf(BackupException.class));
+        assertThat(restoredIds).isEmpty();
+    }
+
     private BackupManifest startBackup(String clusterId, String dayAndTime) {
         long createdMillis = Instant.parse("2027-01-" + dayAndTime + ":00Z").toEpochMilli();
         BackupManifest manifest = BackupManifest.newBuilder()

@@ -25,10 +25,12 @@ import io.kopra.cli.framework.Text;
 import io.kopra.client.AdminClient;
 import io.kopra.client.KopraClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -130,6 +132,12 @@ public final class BackupCommand {
                         "With --repository: read only a 32nd of the reused packs. Up to 31 backups can then inherit a damaged one.")
         boolean samplesPacks;
 
+        @Option(
+                names = "--new-repository",
+                description =
+                        "With --repository: start anew in a directory that has lost the cluster's earlier backups.")
+        boolean isNewRepository;
+
         @Override
         public CommandResult runCommand(Terminal terminal) throws IOException, InterruptedException {
             options.checkOptions();
@@ -144,9 +152,22 @@ public final class BackupCommand {
                 TaskRunner runner = options.createClusterRunner(repository, client, control, 0, terminal);
                 BackupCreator creator = new BackupCreator(control, repository, runner, terminal::printProgress);
                 if (repository.store() instanceof ZipStore file) {
-                    var _ = groupId == null ? creator.copyClusterToFile() : creator.copyGroup(groupId);
-                    file.finishFile();
-                    return verifyBackup(repository.openBackup(null), options, terminal);
+                    Supplier<CommandResult> finishFile = () -> {
+                        try {
+                            file.finishFile();
+                        } catch (IOException exception) {
+                            throw new UncheckedIOException(exception);
+                        }
+                        return verifyBackup(repository.openBackup(null), options, terminal);
+                    };
+                    if (groupId == null) {
+                        return creator.copyClusterToFile(finishFile);
+                    }
+                    var _ = creator.copyGroup(groupId);
+                    return finishFile.get();
+                }
+                if (!isNewRepository) {
+                    creator.checkRepositoryIsPresent();
                 }
                 BackupCreator.Mode incrementalMode =
                         samplesPacks ? BackupCreator.Mode.SAMPLED : BackupCreator.Mode.INCREMENTAL;
@@ -223,9 +244,10 @@ public final class BackupCommand {
         @Override
         public CommandResult runCommand(Terminal terminal) {
             try (Repository repository = options.openRepository()) {
-                new RestoreLeases(repository).removeStoppedLeases(backupId, terminal::printProgress);
+                RestoreLeases leases = new RestoreLeases(repository);
+                leases.removeStoppedLeases(backupId, terminal::printProgress);
                 return describeDeletion(
-                        new BackupDeleter(repository).deleteBackup(backupId),
+                        new BackupDeleter(repository).deleteBackups(List.of(backupId), leases::runWithoutRestore),
                         Map.of("backup_id", backupId),
                         "backup " + backupId);
             }

@@ -7,6 +7,7 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.repository.BackupDeleter;
 import io.kopra.backup.repository.BackupLineage;
 import io.kopra.backup.repository.Repository;
+import io.kopra.backup.repository.RestoreLeases;
 import io.kopra.backup.repository.RetentionPolicy;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.cli.framework.CommandResult;
@@ -86,7 +87,10 @@ final class BackupPruneCommand implements KopraCommand {
             return isDryRun
                     ? CommandResult.createSuccess(json, "Would delete " + subject)
                     : BackupCommand.describeDeletion(
-                            new BackupDeleter(repository).deleteBackups(deletedIds), json, subject);
+                            new BackupDeleter(repository)
+                                    .deleteBackups(deletedIds, new RestoreLeases(repository)::runWithoutRestore),
+                            json,
+                            subject);
         }
     }
 }

@@ -10,6 +10,7 @@ import io.kopra.api.proto.Timer;
 import io.kopra.backup.BackupRestorer;
 import io.kopra.backup.ClusterControl;
 import io.kopra.backup.RestoreRunIds;
+import io.kopra.backup.RestoredRevocations;
 import io.kopra.backup.TaskRunner;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.BackupLineage;
@@ -105,6 +106,13 @@ final class BackupRestoreCommand implements KopraCommand {
             } else {
                 runId = HexFormat.fromHexDigitsToLong(resumedRunId);
                 backup = RestoreRunIds.openRunBackup(repository, runId, backupId, scope);
+            }
+            if (restoresAll) {
+                RestoredKeyCheck.checkKeysAreUnused(
+                        RestoredRevocations.listMissingKeys(control.fetchCurrentMap(), backup.getManifest()),
+                        options.connection,
+                        admin,
+                        control.getShardMap());
             }
             TaskRunner runner = restoresAll
                     ? options.createClusterRunner(

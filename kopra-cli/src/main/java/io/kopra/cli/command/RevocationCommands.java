@@ -108,7 +108,7 @@ final class RevocationCommands {
             return shardMap;
         }
 
-        private static String hashOwnKey(TlsFiles ownFiles) throws IOException {
+        static String hashOwnKey(TlsFiles ownFiles) throws IOException {
             return Credential.hashPublicKey(PemFiles.readCertificates(ownFiles.certificate())[0]);
         }
 

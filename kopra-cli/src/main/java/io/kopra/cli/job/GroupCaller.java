@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.Jobs;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ErasedResult;
 import io.kopra.api.proto.RequestError;
 import io.kopra.backup.task.GroupClient;
 import io.kopra.cli.framework.CommandException;
@@ -25,12 +26,15 @@ record GroupCaller(KopraClient client, JobStore.Job job, RateLimiter rateLimiter
         for (long step = 0; ; step++) {
             switch (runStep(groupId, step)) {
                 case CommitOutcome.Committed committed -> {
-                    if (!committed.isResultErased()) {
-                        if (!committed.result().equals(Jobs.CALL_AGAIN)) {
+                    switch (classifyResult(groupId, committed)) {
+                        case ERASED_RESULT_CALL_AGAIN, ERASED_RESULT_DELETED -> {}
+                        case ERASED_RESULT_OTHER -> {
                             return Optional.empty();
                         }
-                    } else if (!new GroupClient(client, timeout).isDeletedSince(groupId, committed.position())) {
-                        return Optional.of("Step " + step + " has committed, but its result has been erased");
+                        case ERASED_RESULT_UNSPECIFIED, UNRECOGNIZED -> {
+                            return Optional.of("Step " + step
+                                    + " has committed, but its result was erased below cluster version 3");
+                        }
                     }
                 }
                 case CommitOutcome.Refused refused -> {
@@ -41,6 +45,13 @@ record GroupCaller(KopraClient client, JobStore.Job job, RateLimiter rateLimiter
                 }
             }
         }
+    }
+
+    private ErasedResult classifyResult(String groupId, CommitOutcome.Committed committed) {
+        if (committed.isResultErased()) {
+            return new GroupClient(client, timeout).readErasedResult(groupId, committed.transactionId());
+        }
+        return Jobs.classifyResult(committed.result());
     }
 
     /** Each run of the job may add one attempt. */

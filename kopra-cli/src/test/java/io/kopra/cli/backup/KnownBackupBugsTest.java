@@ -3,7 +3,6 @@ package io.kopra.cli.backup;
 import static io.kopra.cli.backup.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.gson.JsonNull;
 import io.kopra.api.Key;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.proto.Member;
@@ -14,19 +13,13 @@ import io.kopra.api.table.Table;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.Repository;
 import io.kopra.backup.storage.ObjectStore;
-import io.kopra.cli.Cli;
-import io.kopra.cli.Main;
 import io.kopra.client.GlobalIndexReader;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
 import io.kopra.junit.KnownBug;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.PrintStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -114,80 +107,6 @@ class KnownBackupBugsTest {
         }
     }
 
-    @Test
-    @KnownBug(name = "k8_incremental_backup_reuses_damaged_chunk", failure = "the backups after the pruning")
-    void pruneKeepsTheLastIntactBackup() throws IOException {
-        putValue(GROUP_ID);
-        String intactId = cluster.runBackupCommand(0, "create", repositoryOption)
-                .get("backup_id")
-                .getAsString();
-        List<Path> intactPacks = listFiles("packs");
-        cluster.runBackupCommand(0, "create", repositoryOption, "--full");
-        List<Path> laterPacks = listFiles("packs").stream()
-                .filter(pack -> !intactPacks.contains(pack))
-                .toList();
-        assertThat(laterPacks).isNotEmpty();
-        for (Path pack : laterPacks) {
-            Files.write(pack, new byte[(int) Files.size(pack)]);
-        }
-
-        // A prune that refuses is correct too.
-        Cli.createWithArguments("--config", root.resolveSibling("original.yaml"))
-                .runJson("backup", "prune", repositoryOption, "--keep-daily=1");
-
-        assertThat(cluster.runOffline(0, "list", repositoryOption).toString())
-                .as("the backups after the pruning")
-                .contains(intactId);
-    }
-
-    @Test
-    @KnownBug(name = "damaged_backup_counts_as_deleted", failure = "the error of the verification")
-    void backupWithoutItsStartedManifestAndAnIndexIsReportedAsDamaged() throws IOException {
-        putValue(GROUP_ID);
-        String backupId = cluster.runBackupCommand(0, "create", repositoryOption)
-                .get("backup_id")
-                .getAsString();
-
-        Files.delete(listFiles("started").getFirst());
-        Files.delete(listFiles("indexes").getFirst());
-
-        assertThat(cluster.runOffline(1, "verify", repositoryOption, "--backup=" + backupId)
-                        .toString())
-                .as("the error of the verification")
-                .doesNotContain("NOT_FOUND");
-    }
-
-    @Test
-    @KnownBug(name = "failed_file_backup_counts_as_last", failure = "the age of the last backup")
-    void backupWhoseFileCannotBeRenamedIsNotTheLastBackup() {
-        putValue(GROUP_ID);
-        Path file = root.resolveSibling("backup.zip");
-        // The first line of progress follows the check that the file is absent.
-        OutputStream errorOutput = new OutputStream() {
-            @Override
-            public void write(int value) throws IOException {
-                Files.createDirectories(file);
-            }
-        };
-
-        int exitStatus = Main.runCommandLine(
-                List.of(
-                        "backup",
-                        "create",
-                        file.toString(),
-                        "--config",
-                        root.resolveSibling("original.yaml").toString(),
-                        "--timeout",
-                        "30"),
-                new PrintStream(OutputStream.nullOutputStream()),
-                new PrintStream(errorOutput));
-
-        assertThat(exitStatus).isOne();
-        assertThat(cluster.fetchStatus().get("last_backup_age_seconds"))
-                .as("the age of the last backup")
-                .isEqualTo(JsonNull.INSTANCE);
-    }
-
     private void putValue(String groupId) {
         client.runTransaction(groupId, TIMEOUT, transaction -> transaction.putLong(Key.fromText("count"), 1))
                 .requireCommitted();
@@ -214,11 +133,5 @@ class KnownBackupBugsTest {
                 .stream()
                 .map(row -> row.getKey().toStringUtf8())
                 .toList();
-    }
-
-    private List<Path> listFiles(String directoryName) throws IOException {
-        try (Stream<Path> files = Files.walk(root.resolve(directoryName))) {
-            return files.filter(Files::isRegularFile).toList();
-        }
     }
 }

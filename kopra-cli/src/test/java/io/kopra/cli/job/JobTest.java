@@ -9,12 +9,14 @@ import io.kopra.api.Shards;
 import io.kopra.cli.Cli;
 import io.kopra.client.ReadMode;
 import io.kopra.embedded.EmbeddedKopra;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
 class JobTest {
@@ -126,6 +128,32 @@ class JobTest {
                     .as(invalidKey)
                     .isEqualTo(2);
         }
+    }
+
+    @Test
+    void resumesAfterAnErasure() {
+        cli.runJson("put", "user/a", "refuse", "retryable").requireSuccess();
+        cli.runJson(RUN).requireError(1, "JOB_FAILED");
+        cli.runJson("delete", "user/a", "refuse").requireSuccess();
+        cli.runJson("node", "erase-deleted").requireSuccess();
+
+        cli.runJson(RUN).requireSuccess();
+
+        assertThat(readCount("user/a")).isEqualTo(3);
+    }
+
+    @Test
+    void finishesARecreatedGroupAfterARestore(@TempDir Path directory) {
+        cli.runJson("put", "user/a", "refuse", "final").requireSuccess();
+        cli.runJson(RUN).requireError(1, "JOB_FAILED", "1 group");
+        cli.runJson("group", "delete", "user/a").requireSuccess();
+        cli.runJson("put", "user/a", "name", "x").requireSuccess();
+        cli.runJson("backup", "create", directory.resolve("backup")).requireSuccess();
+        cli.runJson("backup", "restore", directory.resolve("backup"), "--all").requireSuccess();
+
+        cli.runJson(RUN).requireSuccess();
+
+        assertThat(readCount("user/a")).isEqualTo(3);
     }
 
     private long readCount(String groupId) {

@@ -7,11 +7,14 @@ import io.kopra.api.proto.BackupState;
 import io.kopra.api.proto.BackupStateOrBuilder;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ClusterVersions;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Starts and ends backups and cluster restores in the shard map, and ends a backup whose command has stopped. */
 final class BackupChanges {
     private static final int MAX_RECENT_CUT_COUNT = 256;
+    private static final int MAX_REPOSITORY_COUNT = 16;
 
     private BackupState observedState = BackupState.getDefaultInstance();
     private long observedNanos;
@@ -50,6 +53,10 @@ final class BackupChanges {
                     clearCut(next);
                     if (change.getFinishedBackupMillis() != 0) {
                         next.setLastBackupMillis(change.getFinishedBackupMillis());
+                        if (change.getRepositoryHash() != 0
+                                && shardMap.getClusterVersion() >= ClusterVersions.RELEASE_0_7) {
+                            recordRepository(next, change.getRepositoryHash());
+                        }
                     }
                 }
             }
@@ -130,6 +137,15 @@ final class BackupChanges {
         state.clearRecentCutRunIds()
                 .addAllRecentCutRunIds(
                         runIds.subList(Math.max(0, runIds.size() - MAX_RECENT_CUT_COUNT), runIds.size()));
+    }
+
+    private static void recordRepository(BackupState.Builder state, long repositoryHash) {
+        List<Long> hashes = new ArrayList<>(state.getRepositoryHashesList());
+        hashes.removeIf(hash -> hash == repositoryHash);
+        hashes.add(repositoryHash);
+        state.clearRepositoryHashes()
+                .addAllRepositoryHashes(
+                        hashes.subList(Math.max(0, hashes.size() - MAX_REPOSITORY_COUNT), hashes.size()));
     }
 
     private static BackupState.Builder clearCut(BackupState.Builder state) {

@@ -6,6 +6,7 @@ import io.kopra.api.proto.BackupState;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ExportedMessage;
+import io.kopra.api.proto.FiredTimer;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
@@ -149,7 +150,8 @@ final class ClusterRestores {
                     .setKeyId(message.getKeyId())
                     .build();
             if (!message.hasDeadLetter()) {
-                Outbox.enqueueMessage(message.getUndelivered(), index, authority, entry);
+                FiredTimer firedTimer = message.hasFiredTimer() ? message.getFiredTimer() : null;
+                Outbox.enqueueMessage(message.getUndelivered(), index, authority, firedTimer, entry);
             } else if (!Inbox.isOwnMessageOfDeletedGroup(message.getDeadLetter())) {
                 Inbox.storeDeadLetter(
                         StoredDeadLetter.newBuilder()

@@ -70,8 +70,16 @@ final class CutRows {
     }
 
     boolean containsKey(ByteString key) {
+        return getValue(key) != null;
+    }
+
+    @Nullable
+    ByteString getValue(ByteString key) {
         ByteString image = currentRows.getValue(imagePrefix.concat(key));
-        return image == null ? currentRows.getValue(key) != null : !image.isEmpty();
+        if (image == null) {
+            return currentRows.getValue(key);
+        }
+        return image.isEmpty() ? null : image.substring(0, image.size() - PRESENT.size());
     }
 
     /**

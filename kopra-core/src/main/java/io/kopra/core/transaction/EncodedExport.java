@@ -27,9 +27,12 @@ public record EncodedExport(ExportedMessage envelope, int contentFieldNumber, By
         stored.getMessage().getReceiverGroupIdsList().stream()
                 .filter(isUndelivered)
                 .forEach(message::addReceiverGroupIds);
+        ExportedMessage.Builder envelope = createEnvelope(stored.getAuthority());
+        if (stored.hasFiredTimer()) {
+            envelope.setFiredTimer(stored.getFiredTimer());
+        }
         return new EncodedExport(
-                createEnvelope(stored.getAuthority())
-                        .setSequence(RowSpace.decodeKey(row.getKey()))
+                envelope.setSequence(RowSpace.decodeKey(row.getKey()))
                         .setShardGeneration(stored.getShardGeneration())
                         .setProposerId(stored.getProposerId())
                         .build(),

@@ -7,11 +7,13 @@ import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.Response;
 import io.kopra.core.execution.LargeJobException;
 import io.kopra.core.model.ClientPositions;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.proto.ValueIndexPhase;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The effects and state of the entry that one call would append. Its reads do not see its own mutations. */
@@ -21,6 +23,7 @@ final class EntryBuilder {
     private final GroupState.Builder state;
     private long reservedBytes;
     private boolean hasScheduledTimer;
+    private boolean storesVersion3Fields;
     private @Nullable ValueTracker valueTracker;
 
     EntryBuilder(EvaluationContext context, Call call) {
@@ -31,6 +34,16 @@ final class EntryBuilder {
         if (state.hasLastHiddenEntry() && !HiddenEntries.isHidden(context.state())) {
             state.clearLastHiddenEntry();
         }
+    }
+
+    /** Lets the entry store the fields of the cluster versions that pass {@code isVersionEnabled}. */
+    EntryBuilder enableFields(IntPredicate isVersionEnabled) {
+        storesVersion3Fields = isVersionEnabled.test(ClusterVersions.RELEASE_0_7);
+        return this;
+    }
+
+    boolean storesVersion3Fields() {
+        return storesVersion3Fields;
     }
 
     /** Returns the end of the log that this entry follows. */

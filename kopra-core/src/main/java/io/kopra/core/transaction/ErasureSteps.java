@@ -110,7 +110,9 @@ final class ErasureSteps {
                 return;
             }
             entry.addMutation(space.createPut(
-                    row.getKey(), ResultEraser.markErased(record).toByteString()));
+                    row.getKey(),
+                    ResultEraser.markErased(record, /* isDeleted= */ false, entry)
+                            .toByteString()));
         }
         if (page.getHasMore()) {
             step.setStartKey(ResultEraser.encodeNextKey(space, page));

@@ -161,13 +161,17 @@ public final class Evaluator {
             case DELIVERY -> decideDelivery(call, context, refusal);
             case OUTBOX_CLEANUP -> decideCleanup(call, context);
             case ERASURE_REPAIR -> decideErasureRepair(call, context);
-            case RESULT_ERASURE -> ErasureSteps.eraseResults(call.getResultErasure(), new EntryBuilder(context, call));
+            case RESULT_ERASURE -> ErasureSteps.eraseResults(call.getResultErasure(), createEntry(call, context));
             case DEAD_LETTER_ERASURE ->
                 ErasureSteps.eraseDeadLetters(call.getDeadLetterErasure(), new EntryBuilder(context, call));
             case VALUE_INDEX_STEP -> ValueIndexBuilder.evaluateStep(new EntryBuilder(context, call));
-            case TIMER_FIRING -> TimerEditor.fireDueTimers(call, context, isKeyRevoked);
+            case TIMER_FIRING -> TimerEditor.fireDueTimers(call, createEntry(call, context), isKeyRevoked);
             case PLACEMENT_REFRESH -> throw new IllegalArgumentException("The leader handles PlacementRefresh itself");
         };
+    }
+
+    private EntryBuilder createEntry(Call call, EvaluationContext context) {
+        return new EntryBuilder(context, call).enableFields(isVersionEnabled);
     }
 
     private Evaluation decideCommit(Call call, EvaluationContext context, @Nullable RequestError refusal) {
@@ -208,7 +212,7 @@ public final class Evaluator {
                 return createAnswer(context, refusal);
             }
         }
-        EntryBuilder entry = new EntryBuilder(context, call);
+        EntryBuilder entry = createEntry(call, context);
         // With the id, the event loop need not copy the response.
         Response.Builder response =
                 Response.newBuilder().setRequestId(call.getRequest().getRequestId());
@@ -234,7 +238,7 @@ public final class Evaluator {
         boolean changesGroup =
                 (entry.hasMutations() && !commit.getRestoreChunk().getAddsRecordsOnly())
                         || (commit.hasSetPlacement() && !response.hasError());
-        boolean isUnwritten = changesGroup
+        boolean isUnwritten = (changesGroup && !Restores.precedesSwitch(commit))
                 ? Restores.undoesAllWrites(commit.getRestoreChunk())
                 // The state that a group's first entry starts from already has a placement.
                 : context.logPosition() == 0 || GroupExistence.isUnwritten(context.state());

@@ -81,10 +81,8 @@ public final class GroupExport {
         state = cut.getState();
         rows = new CutRows(cut, currentRows);
         boolean isCreatedAfterCut = fields.hasCutPosition() && fields.getCutPosition() == 0;
-        long deletionPosition = state.getLastDeletion().getPosition();
         head = fields.setStoredState(state.toByteString())
                 .setIsDeleted(state.getIsDeleted())
-                .setDeletionPosition(deletionPosition >= state.getLastRestore().getPosition() ? deletionPosition : 0)
                 .setHasStagedRows(hasStagedRows(state))
                 .setIsUnwritten(GroupExistence.isUnwritten(state))
                 .setHistoryId(state.getHistoryId())
@@ -156,7 +154,11 @@ public final class GroupExport {
         GroupExport export = new GroupExport(query.getCutEpoch(), currentState, currentRows);
         export.keepsMessagesEncoded = true;
         return query.getOmitsContents()
-                ? export.head.toByteString()
+                ? export.head.toBuilder()
+                        .setErasedResult(ResultEraser.findErasedResult(
+                                query.getErasedTransactionId(), currentState, currentRows))
+                        .build()
+                        .toByteString()
                 : export.readChunk(query.getPageToken(), _ -> false, _ -> {})
                         .mergeFrom(export.head)
                         .build()
@@ -307,10 +309,16 @@ public final class GroupExport {
                 chunk.addMarks(MarkRows.decodeMark(RowSpace.decodeKey(row.getKey()), row.getValue()));
             case OUTBOX_MESSAGES -> {
                 MessageSequence sequence = OutboxKeys.decodeSequence(row.getKey());
-                addMessage(EncodedExport.convertOutboxMessage(
+                EncodedExport message = EncodedExport.convertOutboxMessage(
                         row,
-                        groupId -> rows.containsKey(RowSpace.OUTBOX_DELIVERIES.encodeKey(
-                                OutboxKeys.encodeDeliveryKey(groupId, sequence)))));
+                        groupId -> rows.containsKey(
+                                RowSpace.OUTBOX_DELIVERIES.encodeKey(OutboxKeys.encodeDeliveryKey(groupId, sequence))));
+                addMessage(message);
+                Row timerRow = FiredTimers.createTimerRow(message, state, rows);
+                if (timerRow != null) {
+                    byteCount += timerRow.getSerializedSize();
+                    chunk.addFiredTimerRows(timerRow);
+                }
             }
             case DEAD_LETTERS -> addMessage(EncodedExport.convertDeadLetter(row));
             case TIMERS, TIMERS_ALTERNATE -> chunk.addTimerRows(RowSpace.decodeRow(row));

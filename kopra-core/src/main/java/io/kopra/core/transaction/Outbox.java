@@ -2,6 +2,7 @@ package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.Counters;
+import io.kopra.api.proto.FiredTimer;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.proto.Authority;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sender's replicated side of a queue. A message has one row with its payload, and one small row for each receiver
@@ -27,16 +29,25 @@ final class Outbox {
      * @param index orders the messages of {@code entry}, and differs for each
      */
     static void enqueueMessage(QueueMessage message, int index, Authority authority, EntryBuilder entry) {
+        enqueueMessage(message, index, authority, /* firedTimer= */ null, entry);
+    }
+
+    /** The same for a message that may be the call of {@code firedTimer}. */
+    static void enqueueMessage(
+            QueueMessage message, int index, Authority authority, @Nullable FiredTimer firedTimer, EntryBuilder entry) {
         MessageSequence sequence = entry.createSequence(index);
         ByteString messageKey = OutboxKeys.encodeSequence(sequence);
-        OutboxMessage outboxMessage = OutboxMessage.newBuilder()
+        OutboxMessage.Builder outboxMessage = OutboxMessage.newBuilder()
                 .setMessage(message)
                 .setAuthority(authority)
                 .setShardGeneration(sequence.getShardGeneration())
                 .setProposerId(sequence.getProposerId())
-                .setEnqueuedMillis(entry.getContext().wallMillis())
-                .build();
-        entry.addMutation(RowSpace.OUTBOX_MESSAGES.createPut(messageKey, outboxMessage.toByteString()));
+                .setEnqueuedMillis(entry.getContext().wallMillis());
+        if (firedTimer != null) {
+            outboxMessage.setFiredTimer(firedTimer);
+        }
+        entry.addMutation(RowSpace.OUTBOX_MESSAGES.createPut(
+                messageKey, outboxMessage.build().toByteString()));
         for (String receiverGroupId : message.getReceiverGroupIdsList()) {
             entry.addMutation(RowSpace.OUTBOX_DELIVERIES.createPut(
                     OutboxKeys.encodeDeliveryKey(receiverGroupId, sequence), OutboxKeys.encodeDeliveryValue(sequence)));

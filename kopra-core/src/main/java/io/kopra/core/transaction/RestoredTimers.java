@@ -35,6 +35,15 @@ final class RestoredTimers {
             layout.createPuts(row.getKey(), timer).forEach(entry::addMutation);
             TimerEditor.summarizeTimer(timer, entry.getState().getStagedTimersBuilder());
         }
+        for (Row row : chunk.getFiredTimerRowsList()) {
+            // A suspended timer is one row, so it can replace another suspended one.
+            if (entry.getState().getStagedTimers().getNextDueMillis() != 0) {
+                throw new KopraException(ErrorCode.INVALID_REQUEST, "fired_timer_rows follows a pending timer");
+            }
+            StoredTimer timer = parseTimer(row, /* mustSuspend= */ true, groupId, callerAuthority);
+            layout.createPuts(row.getKey(), timer).forEach(entry::addMutation);
+            TimerEditor.summarizeTimer(timer, entry.getState().getStagedTimersBuilder());
+        }
         if (chunk.getIsLast() && !entry.getState().hasStagedTimers()) {
             checkBackupHasNoPendingTimer(chunk);
         }

@@ -109,7 +109,8 @@ final class RestoredTransactions {
             if (record != null && !record.getError().getIsRetryable()) {
                 boolean isErased =
                         chunk.getIsDeleted() || ResultEraser.isErasedByDeletion(record, isRestored, backupState);
-                stageRecord(id, isErased ? ResultEraser.markErased(record) : record, entry);
+                stageRecord(
+                        id, isErased ? ResultEraser.markErased(record, /* isDeleted= */ true, entry) : record, entry);
             }
         }
     }

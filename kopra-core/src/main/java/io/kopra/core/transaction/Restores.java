@@ -92,6 +92,13 @@ final class Restores {
         return chunk.getIsLast() ? COMPLETE : Counters.encodeCounter(chunk.getChunkIndex() + 1);
     }
 
+    /** Returns whether {@code commit} only prepares or abandons a restore, and so does not create its group. */
+    static boolean precedesSwitch(CommitRequest commit) {
+        RestoreChunk chunk = commit.getRestoreChunk();
+        return commit.getSetPlacement().getIsForRestore()
+                || (commit.hasRestoreChunk() && (!chunk.getIsLast() || chunk.getDiscardsStagedRows()));
+    }
+
     /** Returns whether {@code chunk}, once applied, has returned the group to a state before its first write. */
     static boolean undoesAllWrites(RestoreChunk chunk) {
         return chunk.getIsUnwritten()

@@ -1,7 +1,11 @@
 package io.kopra.core.transaction;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.Jobs;
 import io.kopra.api.KeyRanges;
+import io.kopra.api.RowReader;
+import io.kopra.api.TransactionId;
+import io.kopra.api.proto.ErasedResult;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Row;
@@ -60,11 +64,34 @@ final class ResultEraser {
                 : record.getPosition() < deletionPosition;
     }
 
-    /** Like {@link #eraseRecord}, and sets {@code is_result_erased} unless {@code record} is a refusal. */
-    static TransactionRecord markErased(TransactionRecord record) {
-        return eraseRecord(record).toBuilder()
-                .setIsResultErased(!record.hasError())
-                .build();
+    /** Like {@link #eraseRecord}, and sets {@code is_result_erased} and {@code erased_result} unless {@code record} is a refusal. */
+    static TransactionRecord markErased(TransactionRecord record, ErasedResult erasedResult) {
+        return record.hasError()
+                ? eraseRecord(record)
+                : eraseRecord(record).toBuilder()
+                        .setIsResultErased(true)
+                        .setErasedResult(erasedResult)
+                        .build();
+    }
+
+    /** The same for a record that {@code entry} stores. {@code isDeleted} is false if the transaction's effects remain. */
+    static TransactionRecord markErased(TransactionRecord record, boolean isDeleted, EntryBuilder entry) {
+        if (!entry.storesVersion3Fields()) {
+            return markErased(record, ErasedResult.ERASED_RESULT_UNSPECIFIED);
+        }
+        return markErased(
+                record, isDeleted ? ErasedResult.ERASED_RESULT_DELETED : Jobs.classifyResult(record.getResult()));
+    }
+
+    /** Returns what the record of {@code transactionId} retains of its erased result. The id may be empty. */
+    static ErasedResult findErasedResult(ByteString transactionId, GroupState state, RowReader rows) {
+        // The lookup of a record uses only the state and the rows of its context.
+        TransactionRecord record = transactionId.isEmpty()
+                ? null
+                : TransactionRecords.findRecord(
+                        new TransactionId(transactionId),
+                        new EvaluationContext(0, new EvaluationContext.Proposer(0, 0, 0), state, rows, 0));
+        return record == null ? ErasedResult.ERASED_RESULT_UNSPECIFIED : record.getErasedResult();
     }
 
     /** Returns the part of {@code record} that deduplication needs. */

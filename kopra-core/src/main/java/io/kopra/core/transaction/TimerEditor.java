@@ -8,6 +8,7 @@ import io.kopra.api.Limits;
 import io.kopra.api.RowReader;
 import io.kopra.api.TimerChanges;
 import io.kopra.api.WriteBuffer;
+import io.kopra.api.proto.FiredTimer;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Row;
@@ -58,7 +59,8 @@ final class TimerEditor {
     }
 
     /** Evaluates a {@code TimerFiring}. */
-    static Evaluation fireDueTimers(Call call, EvaluationContext context, LongPredicate isKeyRevoked) {
+    static Evaluation fireDueTimers(Call call, EntryBuilder entry, LongPredicate isKeyRevoked) {
+        EvaluationContext context = entry.getContext();
         long confirmedMillis = call.getTimerFiring().getConfirmedMillis();
         long dueMillis = context.state().getTimers().getNextDueMillis();
         if (dueMillis == 0 || dueMillis > confirmedMillis) {
@@ -66,7 +68,6 @@ final class TimerEditor {
                     .setResult(Counters.encodeCounter(0))
                     .build());
         }
-        EntryBuilder entry = new EntryBuilder(context, call);
         TimerEditor editor = new TimerEditor(call.getRequest().getGroupId(), entry);
         int firedCount = editor.moveToOutbox(confirmedMillis, isKeyRevoked);
         editor.finishEntry();
@@ -174,7 +175,8 @@ final class TimerEditor {
             }
             long fieldCount = EncodedFields.countFields(timer.getMessage(), QueueMessage.getDescriptor());
             entry.reserveBytes(timer.getMessage().size() + fieldCount * EncodedFields.HEAP_BYTES_PER_FIELD);
-            QueueMessage message = addDefaultReceiver(TimerRows.parseMessage(timer), groupId);
+            QueueMessage scheduledMessage = TimerRows.parseMessage(timer);
+            QueueMessage message = addDefaultReceiver(scheduledMessage, groupId);
             removeTimer(timerKey, timer);
             if (isKeyRevoked.test(timer.getAuthority().getKeyId())) {
                 StoredTimer suspendedTimer =
@@ -182,7 +184,18 @@ final class TimerEditor {
                 layout.createPuts(timerKey, suspendedTimer).forEach(buffer::applyMutation);
                 summarizeTimer(suspendedTimer, state);
             } else {
-                Outbox.enqueueMessage(message, firedCount++, timer.getAuthority(), entry);
+                FiredTimer firedTimer = FiredTimer.newBuilder()
+                        .setKey(timerKey)
+                        .setDueMillis(dueMillis)
+                        .setGroupId(groupId)
+                        .setHasDefaultReceiver(scheduledMessage.getReceiverGroupIdsCount() == 0)
+                        .build();
+                Outbox.enqueueMessage(
+                        message,
+                        firedCount++,
+                        timer.getAuthority(),
+                        entry.storesVersion3Fields() ? firedTimer : null,
+                        entry);
             }
             messageCount += message.getReceiverGroupIdsCount();
             byteCount += timer.getSerializedSize();

@@ -6,6 +6,7 @@ import io.kopra.api.HistoryIds;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ErasedResult;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.KeyRange;
 import io.kopra.api.proto.RequestError;
@@ -171,7 +172,9 @@ final class TransactionRecords {
     }
 
     private static TransactionRecord applyDeletion(TransactionRecord record, boolean isRestored, GroupState state) {
-        return ResultEraser.isErasedByDeletion(record, isRestored, state) ? ResultEraser.markErased(record) : record;
+        return ResultEraser.isErasedByDeletion(record, isRestored, state)
+                ? ResultEraser.markErased(record, ErasedResult.ERASED_RESULT_DELETED)
+                : record;
     }
 
     private static @Nullable TransactionRecord readRecord(RowSpace space, TransactionId id, EvaluationContext context) {

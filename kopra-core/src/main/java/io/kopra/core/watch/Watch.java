@@ -22,6 +22,8 @@ final class Watch {
     static final Comparator<Watch> DEADLINE_ORDER =
             Comparator.<Watch>comparingLong(watch -> watch.deadlineNanos).thenComparingLong(watch -> watch.id);
 
+    final long certificateId;
+
     private final long id;
     private final String groupId;
     private final KeyRange range;
@@ -45,8 +47,14 @@ final class Watch {
     @Nullable
     Watch next;
 
-    Watch(long id, String groupId, WatchRequest request, long deadlineNanos, Consumer<Response> onResponse) {
-
+    Watch(
+            long id,
+            String groupId,
+            long certificateId,
+            WatchRequest request,
+            long deadlineNanos,
+            Consumer<Response> onResponse) {
+        this.certificateId = certificateId;
         this.id = id;
         this.groupId = groupId;
         this.range = request.getRange();

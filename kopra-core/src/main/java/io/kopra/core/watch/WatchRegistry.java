@@ -7,8 +7,11 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.HistoryChain;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -35,6 +38,7 @@ public final class WatchRegistry {
     private final ArrayDeque<Watch> answeredWatches = new ArrayDeque<>();
     private final RangeSelector selector = new RangeSelector();
     private final LinkedHashMap<Watch, Long> startTicksByWatch = new LinkedHashMap<>();
+    private final Map<Long, LinkedHashSet<Watch>> watchesByCertificate = new LinkedHashMap<>();
     private long nextWatchId;
     private long tickCount;
 
@@ -60,8 +64,13 @@ public final class WatchRegistry {
 
     /** Responds now from the history if the replica is past the watched position; otherwise waits. */
     public void addWatch(
-            String groupId, WatchRequest request, LogEnd logEnd, long deadlineNanos, Consumer<Response> onResponse) {
-        Watch watch = new Watch(nextWatchId++, groupId, request, deadlineNanos, onResponse);
+            String groupId,
+            long certificateId,
+            WatchRequest request,
+            LogEnd logEnd,
+            long deadlineNanos,
+            Consumer<Response> onResponse) {
+        Watch watch = new Watch(nextWatchId++, groupId, certificateId, request, deadlineNanos, onResponse);
         long actualHistoryId = findHistoryId(watch, logEnd);
         if (actualHistoryId != watch.getHistoryId() && actualHistoryId != HistoryChain.UNKNOWN_ID) {
             watch.reportOtherHistory(actualHistoryId);
@@ -69,7 +78,9 @@ public final class WatchRegistry {
             watch.skipEntries(logEnd.position(), logEnd.historyId());
         } else if (logEnd.position() > watch.getPosition()) {
             readHistory(watch, logEnd);
-        } else if (getWatchCount() >= maxWatchCount && !tryFinishOldestWatch()) {
+        } else if (getWatchCount() >= maxWatchCount
+                && !tryEndWatchOfLargestShare(certificateId)
+                && !tryFinishOldestWatch()) {
             watch.reportWatchLimit(maxWatchCount);
         }
         if (watch.hasResponse()) {
@@ -78,6 +89,9 @@ public final class WatchRegistry {
         }
         watchesByDeadline.add(watch);
         startTicksByWatch.put(watch, tickCount);
+        watchesByCertificate
+                .computeIfAbsent(certificateId, _ -> new LinkedHashSet<>())
+                .add(watch);
         watch.next = firstWatches.put(groupId, watch);
         if (watch.next != null) {
             watch.next.previous = watch;
@@ -150,6 +164,22 @@ public final class WatchRegistry {
         }
     }
 
+    /** Ends the newest watch of the certificate with the most, if that still has no fewer than {@code certificateId} then. */
+    private boolean tryEndWatchOfLargestShare(long certificateId) {
+        LinkedHashSet<Watch> ownWatches = watchesByCertificate.get(certificateId);
+        LinkedHashSet<Watch> largestShare =
+                Collections.max(watchesByCertificate.values(), Comparator.comparingInt(LinkedHashSet::size));
+        if (largestShare.size() <= (ownWatches == null ? 0 : ownWatches.size()) + 1) {
+            return false;
+        }
+        Watch watch = largestShare.getLast();
+        if (!watch.hasResponse()) {
+            watch.reportWatchLimit(maxWatchCount);
+        }
+        finishWatch(watch);
+        return true;
+    }
+
     /** Its caller may be gone, and its timeout may be days away. One that is still there gets no change, and polls again. */
     private boolean tryFinishOldestWatch() {
         Map.Entry<Watch, Long> oldest = startTicksByWatch.firstEntry();
@@ -200,6 +230,10 @@ public final class WatchRegistry {
             return;
         }
         startTicksByWatch.remove(watch);
+        watchesByCertificate.computeIfPresent(watch.certificateId, (_, watches) -> {
+            watches.remove(watch);
+            return watches.isEmpty() ? null : watches;
+        });
         Watch previous = watch.previous;
         Watch next = watch.next;
         if (next != null) {

@@ -171,7 +171,8 @@ public final class WatchService {
         }
         WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(
                 firstPosition, position, localVoter.getReadVersion(replica).historyId(), replica.getHistoryOffset());
-        registry.addWatch(replica.getGroupId(), request, logEnd, deadlineNanos, onResponse);
+        registry.addWatch(
+                replica.getGroupId(), call.getCall().getCertificateId(), request, logEnd, deadlineNanos, onResponse);
         repairIfBehind(replica);
     }
 

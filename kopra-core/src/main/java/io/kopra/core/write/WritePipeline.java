@@ -7,6 +7,7 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.RestoreChunk;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
@@ -422,6 +423,11 @@ public final class WritePipeline {
         if (replica.getLastPosition() == 0
                 || !isUnwritten(replica)
                 || call.getRequest().getCommit().hasSetPlacement()) {
+            return null;
+        }
+        RestoreChunk chunk = call.getRequest().getCommit().getRestoreChunk();
+        if (chunk.getIsClusterRestore() && chunk.getIsFromOtherGroup()) {
+            // The restore has set the backup's placement.
             return null;
         }
         Placement firstPlacement = policy.chooseFirstPlacement(replica, voters, findClientSiteName(call));

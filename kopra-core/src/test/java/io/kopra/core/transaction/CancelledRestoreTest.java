@@ -9,6 +9,9 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ExportGroup;
 import io.kopra.api.proto.RestoreChunk;
+import io.kopra.api.proto.SetPlacement;
+import io.kopra.core.model.ClusterVersions;
+import io.kopra.core.model.GroupExistence;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.OutboxMessage;
 import java.util.List;
@@ -72,6 +75,22 @@ class CancelledRestoreTest {
 
         assertThat(group.exportChunk(ExportGroup.getDefaultInstance()).getLacksStagedMessages())
                 .isFalse();
+    }
+
+    @Test
+    void leavesANewGroupUnwrittenUntilItsLastChunk() {
+        TestGroup newGroup = new TestGroup();
+        newGroup.clusterVersion = ClusterVersions.RELEASE_0_7;
+
+        newGroup.submitCall(createCall(
+                createCommit().setSetPlacement(SetPlacement.newBuilder().setIsForRestore(true))));
+        newGroup.submitCall(createCall(TestCalls.createRestoreChunk(1, 0, "staged", false)));
+        assertThat(GroupExport.hasStagedRows(newGroup.state)).isTrue();
+        newGroup.restoreBackup(RestoreChunk.newBuilder().setDiscardsStagedRows(true));
+        assertThat(GroupExistence.isUnwritten(newGroup.state)).isTrue();
+
+        newGroup.submitCall(createCall(TestCalls.createRestoreChunk(2, 0, "restored", true)));
+        assertThat(GroupExistence.isUnwritten(newGroup.state)).isFalse();
     }
 
     private void cancelRestore() {

@@ -7,22 +7,13 @@ import static io.kopra.core.transaction.TestCalls.createPut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.kopra.api.Counters;
 import io.kopra.api.Key;
-import io.kopra.api.TimerChanges;
 import io.kopra.api.proto.CommitRequest;
-import io.kopra.api.proto.ExportGroup;
-import io.kopra.api.proto.GroupChunk;
-import io.kopra.api.proto.Query;
 import io.kopra.api.proto.Response;
-import io.kopra.api.proto.Scan;
-import io.kopra.api.proto.TimerChange;
-import io.kopra.api.proto.Writes;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.MessageSequence;
 import io.kopra.junit.KnownBug;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -58,30 +49,6 @@ class KnownTransactionBugsTest {
         assertThat(listStoredValues(RowSpace.TRANSACTION_IDS))
                 .as("the transaction records after eight days")
                 .noneMatch(value -> value.contains(SECRET));
-    }
-
-    @Test
-    @KnownBug(name = "restore_hides_sent_scheduled_mail", failure = "the timers after the restore")
-    void timerThatHasFiredWithoutItsCallIsRestoredAsSuspended() {
-        TimerChange schedule = TimerChanges.createSchedule(
-                Key.fromText("timer"), Instant.ofEpochMilli(10), TestCalls.createMessage("", List.of()));
-        commitCall(createCall(createCommit().setWrites(Writes.newBuilder().addTimerChanges(schedule))));
-        Call.Builder firing = Call.newBuilder().setIsPrivileged(true);
-        firing.getRequestBuilder().setGroupId(TestCalls.GROUP_ID);
-        firing.getTimerFiringBuilder().setConfirmedMillis(10);
-        assertThat(Counters.decodeCounter(commitCall(firing.build()).getResult()))
-                .isOne();
-        GroupChunk backup = group.exportChunk(ExportGroup.getDefaultInstance());
-
-        assertThat(group.restoreBackup(group.createBackup().addAllTimerRows(backup.getTimerRowsList()))
-                        .hasError())
-                .isFalse();
-
-        assertThat(group.executeQuery(Query.newBuilder().setScanTimers(Scan.getDefaultInstance()))
-                        .getRowsList())
-                .map(row -> TimerChanges.parseTimer(row.getValue()).getIsSuspended())
-                .as("the timers after the restore")
-                .containsExactly(true);
     }
 
     @Test

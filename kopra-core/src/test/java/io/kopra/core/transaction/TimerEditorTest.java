@@ -22,6 +22,7 @@ import io.kopra.api.proto.Query;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.RevokedKey;
+import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.TimerChange;
@@ -34,6 +35,7 @@ import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.proto.OutboxMessage;
+import io.kopra.core.proto.StoredTimer;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -379,6 +381,34 @@ class TimerEditorTest {
         assertThat(group.submitCall(createCall(commit)).getResult().toStringUtf8())
                 .isEqualTo("false");
         assertThat(group.readCount).isZero();
+    }
+
+    @Test
+    void groupRestoreSuspendsTheFiredTimersWhoseCallsItOmits() {
+        group.clusterVersion = ClusterVersions.RELEASE_0_7;
+        commitChanges(createSchedule("applied", 9), createSchedule("rescheduled", 10), createSchedule("twice", 10));
+        assertThat(fireTimers(10)).isEqualTo(3);
+        commitChanges(createSchedule("rescheduled", 30), createSchedule("twice", 20));
+        assertThat(fireTimers(20)).isOne();
+        Row firstRow = group.listStoredRows(RowSpace.OUTBOX_MESSAGES).getFirst();
+        Call.Builder delivery = createCall(createCommit()).toBuilder();
+        delivery.getDeliveryBuilder()
+                .setSenderGroupId(GROUP_ID)
+                .setSequence(OutboxKeys.decodeSequence(firstRow.getKey()).toBuilder()
+                        .setProposerId(listOutbox().getFirst().getProposerId()))
+                .setMessage(TestCalls.createDeliveredMessage("other"));
+        assertThat(group.submitCall(delivery.build()).hasError()).isFalse();
+        List<Row> firedRows =
+                group.exportChunk(ExportGroup.getDefaultInstance()).getFiredTimerRowsList();
+
+        assertThat(group.restoreBackup(createBackup().addAllFiredTimerRows(firedRows))
+                        .hasError())
+                .isFalse();
+
+        assertThat(listTimers()).containsExactly("rescheduled@30 suspended", "twice@20 suspended");
+        assertThat(TimerRows.parseMessage(StoredMessages.parseMessage(
+                        StoredTimer.parser(), firedRows.getFirst().getValue())))
+                .isEqualTo(createMessage("twice", List.of()));
     }
 
     private static TimerChange createSchedule(String name, long dueMillis) {

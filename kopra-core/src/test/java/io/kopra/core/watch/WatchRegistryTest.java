@@ -40,6 +40,7 @@ class WatchRegistryTest {
     private final TestGroup group = new TestGroup();
     private final List<Response> responses = new ArrayList<>();
     private long historyOffset;
+    private long certificateId;
 
     @Test
     void showsTheSameUserMutationsLiveAndFromHistory() {
@@ -181,6 +182,7 @@ class WatchRegistryTest {
         addWatch(0);
         registry.addWatch(
                 "other",
+                certificateId,
                 WatchRequest.getDefaultInstance(),
                 new WatchRegistry.LogEnd(1, 0, 0, 0),
                 DEADLINE_NANOS,
@@ -345,6 +347,28 @@ class WatchRegistryTest {
                 .containsExactly(ErrorCode.POSITION_TOO_OLD, ErrorCode.POSITION_TOO_OLD);
     }
 
+    @Test
+    void certificateWithTheMostWatchesYieldsASlotAtTheLimit() {
+        IntStream.range(0, 3).forEach(_ -> addWatch(0));
+        certificateId = 1;
+
+        for (String groupId : List.of("first", "second")) {
+            registry.addWatch(
+                    groupId,
+                    certificateId,
+                    WatchRequest.getDefaultInstance(),
+                    new WatchRegistry.LogEnd(1, 0, 0, 0),
+                    DEADLINE_NANOS,
+                    responses::add);
+        }
+
+        assertThat(registry.isWatched("first")).isTrue();
+        assertThat(registry.isWatched("second")).isFalse();
+        assertThat(responses)
+                .map(response -> response.getError().getCode())
+                .containsExactly(ErrorCode.OVERLOADED, ErrorCode.OVERLOADED);
+    }
+
     private static CommitRequest.Builder createImport(int rowCount) {
         CommitRequest.Builder commit = TestCalls.createCommit();
         for (int index = 0; index < rowCount; index++) {
@@ -383,7 +407,13 @@ class WatchRegistryTest {
     private void addWatch(WatchRequest.Builder request, long historyId) {
         WatchRegistry.LogEnd logEnd = new WatchRegistry.LogEnd(
                 1, group.getPosition(), group.getHistoryId(group.getPosition()), historyOffset);
-        registry.addWatch(GROUP_ID, request.setHistoryId(historyId).build(), logEnd, DEADLINE_NANOS, responses::add);
+        registry.addWatch(
+                GROUP_ID,
+                certificateId,
+                request.setHistoryId(historyId).build(),
+                logEnd,
+                DEADLINE_NANOS,
+                responses::add);
     }
 
     private void commitEntry(CommitRequest.Builder commit) {

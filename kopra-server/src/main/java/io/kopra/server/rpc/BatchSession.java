@@ -106,9 +106,12 @@ final class BatchSession implements ResponseSink.Receiver {
                 ? KopraException.createError(
                         ErrorCode.UNAVAILABLE, "The node is starting on a disk of cluster " + ownClusterId)
                 : KopraException.createError(
-                        ErrorCode.PERMISSION_DENIED,
-                        "The node belongs to cluster %s, which is not the one that this client first reached. Create a new client, and discard the old cluster's positions"
-                                .formatted(ownClusterId));
+                                ErrorCode.PERMISSION_DENIED,
+                                "The node belongs to cluster %s, which is not the one that this client first reached. Create a new client, and discard the old cluster's positions"
+                                        .formatted(ownClusterId))
+                        .toBuilder()
+                        .setIsFromOtherCluster(true)
+                        .build();
     }
 
     @Override

@@ -1,19 +1,24 @@
 package io.kopra.server.rpc;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.util.concurrent.RateLimiter;
 import io.kopra.server.security.Identity.Role;
 import io.netty.channel.Channel;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.logging.Logger;
 
 /**
- * Enforces {@link ConnectionLimits}. It refuses a connection beyond their number, and closes the largest one beyond their
+ * Enforces {@link ConnectionLimits}. Beyond their number, it closes a connection of the certificate that has the most. It closes the largest one beyond their
  * bytes. Thread-safe.
  */
 final class ConnectionLimiter {
@@ -22,6 +27,7 @@ final class ConnectionLimiter {
     private final ConnectionLimits limits;
     private final SequencedSet<Channel> handshakes = new LinkedHashSet<>();
     private final Set<MeteredSocket> clientSockets = new HashSet<>();
+    private final SetMultimap<Long, MeteredSocket> clientSocketsByCertificate = LinkedHashMultimap.create();
     private final AtomicLong totalBytes = new AtomicLong();
     private final RateLimiter logRate = RateLimiter.create(1);
     private int socketCount;
@@ -62,7 +68,7 @@ final class ConnectionLimiter {
             closeSocket(metered, "The node is at its limit of %d connections".formatted(limits.maxSocketCount()));
             return false;
         }
-        if (isClient && clientSockets.size() >= limits.maxClientCount()) {
+        if (isClient && clientSockets.size() >= limits.maxClientCount() && !tryMakeRoom(metered)) {
             closeSocket(
                     metered, "The node is at its limit of %d client connections".formatted(limits.maxClientCount()));
             return false;
@@ -70,10 +76,31 @@ final class ConnectionLimiter {
         socketCount++;
         if (isClient) {
             clientSockets.add(metered);
+            clientSocketsByCertificate.put(getCertificateId(metered), metered);
             metered.startMeasuring(this::addBytes);
         }
         metered.socket.closeFuture().addListener(_ -> releaseSocket(metered));
         return true;
+    }
+
+    /** Closes the newest connection of the certificate with the most, if that still has no fewer than the one of {@code metered} then. */
+    private boolean tryMakeRoom(MeteredSocket metered) {
+        int ownCount = clientSocketsByCertificate.get(getCertificateId(metered)).size();
+        Collection<MeteredSocket> largestShare = clientSocketsByCertificate.asMap().values().stream()
+                .max(Comparator.comparingInt(Collection::size))
+                .orElse(List.of());
+        if (largestShare.size() <= ownCount + 1) {
+            return false;
+        }
+        closeSocket(
+                Iterables.getLast(largestShare),
+                "The node is at its limit of %d client connections, and this certificate has the most: %d"
+                        .formatted(limits.maxClientCount(), largestShare.size()));
+        return true;
+    }
+
+    private static long getCertificateId(MeteredSocket metered) {
+        return metered.connection.getCredential().getCertificateId();
     }
 
     private synchronized void releaseSocket(MeteredSocket metered) {
@@ -84,6 +111,7 @@ final class ConnectionLimiter {
     private void stopMeasuring(MeteredSocket metered) {
         long byteCount = metered.stopMeasuring();
         if (clientSockets.remove(metered)) {
+            clientSocketsByCertificate.remove(getCertificateId(metered), metered);
             totalBytes.addAndGet(-byteCount);
         }
     }

@@ -43,6 +43,7 @@ public final class NodeTls {
     private List<X509Certificate> loadedCertificates = List.of();
     private @Nullable String lastReloadError;
     private volatile Instant expiry = Instant.EPOCH;
+    private volatile String keyHash = "";
 
     /** Throws if a file is missing or the certificate is not a valid node certificate of the authority for {@code address}. */
     public NodeTls(TlsFiles files, String address) throws IOException {
@@ -62,6 +63,11 @@ public final class NodeTls {
     /** Returns when the first of the node's and the authorities' certificates expires. */
     public Instant getExpiry() {
         return expiry;
+    }
+
+    /** Returns the {@link Credential#hashPublicKey} of the node's certificate. */
+    public String getKeyHash() {
+        return keyHash;
     }
 
     /** Adopts changed files. Invalid ones, as in the middle of a replacement, leave the previous ones in use. */
@@ -100,6 +106,7 @@ public final class NodeTls {
             throw new IOException("Certificate " + files.certificate() + " is unusable: " + e.getMessage(), e);
         }
         loadedCertificates = certificates;
+        keyHash = Credential.hashPublicKey(chain[0]);
         expiry = certificates.stream()
                 .map(certificate -> certificate.getNotAfter().toInstant())
                 .min(Instant::compareTo)

@@ -6,7 +6,6 @@ import io.grpc.StatusException;
 import io.kopra.api.proto.GetShardMapRequest;
 import io.kopra.api.proto.KopraGrpc;
 import io.kopra.client.config.TlsFiles;
-import io.kopra.junit.KnownBug;
 import io.kopra.junit.TestPorts;
 import io.kopra.server.StubServer;
 import io.kopra.server.security.CertificateAuthority;
@@ -22,12 +21,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 @Tag("slow")
-class KnownConnectionBugsTest {
+class ConnectionSharesTest {
     private static final int MAX_CONNECTION_COUNT = 8;
     private static final Duration VALIDITY = Duration.ofDays(1);
 
     @Test
-    @KnownBug(name = "one_client_exhausts_node", failure = "the connection of the other certificate")
     void oneCertificateCannotTakeAllConnections(@TempDir Path directory) throws Exception {
         CertificateAuthority authority = CertificateAuthority.createAuthority(directory, VALIDITY);
         NodeTls tls =

@@ -1,0 +1,15 @@
+# other_cluster_at_seed_denies_clients
+
+**Found by** the model that fixed [other_clusters_disk_fails_site_clients](other_clusters_disk_fails_site_clients.md), by reading.
+
+**How it showed.** A running node of another cluster with the same CA, at a member's address, failed the requests of that site's clients with `PERMISSION_DENIED`.
+
+**Cause.** The client took one node's refusal as the cluster's.
+
+**Fix.** The refusal has a flag. The client tries its other nodes, and fails at once only if all of them belong to another cluster.
+
+**Remains.** A new client belongs to the cluster that answers it first, since its configuration names none.
+
+**Cost.** After a cluster is replaced by one that lacks some of its addresses, an old client's request fails at its timeout.
+
+**Test.** `RoutingTest.failsForAnotherClusterOnlyIfEveryNodeBelongsToOne`.

@@ -1,0 +1,67 @@
+package io.kopra.core.transaction;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.DeliveryMarks;
+import io.kopra.api.Mutations;
+import io.kopra.api.proto.ExportedMessage;
+import io.kopra.api.proto.FiredTimer;
+import io.kopra.api.proto.Row;
+import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.Authority;
+import io.kopra.core.proto.EncodedQueueMessage;
+import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.StoredTimer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the unapplied call of a timer back into that timer, for a restore that omits the group's outbox. */
+final class FiredTimers {
+    private FiredTimers() {}
+
+    /** Returns null unless {@code message} is the call of a timer that some receiver may lack, and whose key is free in {@code rows}. */
+    static @Nullable Row createTimerRow(EncodedExport message, GroupState state, CutRows rows) {
+        ExportedMessage envelope = message.envelope();
+        FiredTimer timer = envelope.getFiredTimer();
+        if (!envelope.hasFiredTimer()
+                || state.getIsDeleted()
+                || (state.hasTimers()
+                        && rows.containsKey(
+                                TimerRows.getLiveRows(state).timerSpace().encodeKey(timer.getKey())))) {
+            return null;
+        }
+        EncodedQueueMessage call = StoredMessages.parseMessage(EncodedQueueMessage.parser(), message.content());
+        List<String> receiverIds = call.getReceiverGroupIdsList().stream()
+                .filter(groupId -> !groupId.equals(timer.getGroupId()) || !isAppliedBySender(envelope, rows))
+                .toList();
+        if (receiverIds.isEmpty()) {
+            return null;
+        }
+        StoredTimer stored = StoredTimer.newBuilder()
+                .setDueMillis(timer.getDueMillis())
+                .setMessage(call.toBuilder()
+                        .clearReceiverGroupIds()
+                        .addAllReceiverGroupIds(timer.getHasDefaultReceiver() ? List.of() : receiverIds)
+                        .build()
+                        .toByteString())
+                .setAuthority(Authority.newBuilder()
+                        .setGroupPrefix(envelope.getGroupPrefix())
+                        .setIsPrivileged(envelope.getIsPrivileged())
+                        .setKeyId(envelope.getKeyId()))
+                .build();
+        return Mutations.createRow(timer.getKey(), stored.toByteString());
+    }
+
+    /** An applied message stays in the outbox until a cleanup. The second mark is that of a deletion. */
+    private static boolean isAppliedBySender(ExportedMessage envelope, CutRows rows) {
+        String groupId = envelope.getFiredTimer().getGroupId();
+        return Stream.of(
+                        MarkRows.encodeKey(groupId, envelope.getShardGeneration(), envelope.getProposerId()),
+                        MarkRows.encodeKey(groupId, 0, 0))
+                .anyMatch(key -> {
+                    ByteString value = rows.getValue(RowSpace.HIGH_WATER_MARKS.encodeKey(key));
+                    return DeliveryMarks.coversMessage(
+                            MarkRows.decodeMark(key, value), DeliveryMarks.getMessageId(envelope));
+                });
+    }
+}

@@ -183,6 +183,28 @@ describe("console", () => {
     await page.locator("#group").waitFor({ state: "hidden" });
   });
 
+  test("reads a plus sign in a group's link as itself", async () => {
+    await page.goto(`${consoleUrl}#group=mail/bob+tag@example.com`);
+    await waitForText("#group-title", "Group mail/bob+tag@example.com");
+    await page.getByRole("link", { name: "Close" }).click();
+  });
+
+  test("counts a node with several members once", async () => {
+    let siblingState = "VOTING";
+    await page.route("**/api/state", async (route) => {
+      const state = await (await route.fetch()).json();
+      state.cluster.nodes.push({ ...state.cluster.nodes[2], name: "c1+1" });
+      state.availability.states_by_node["c1+1"] = siblingState;
+      await route.fulfill({ json: state });
+    });
+    await waitForText("#node-table", "c1+1");
+    await waitForText("#summary .value", /^5of 5$/);
+    siblingState = "SUSPECTED";
+    await waitForText("#summary .warning .value", /^4of 5$/);
+    await waitForText("#site-map .site.warning", "Partly voting");
+    await page.unrouteAll({ behavior: "wait" });
+  });
+
   test("keeps the keyboard focus and a slow click across refreshes", async () => {
     const link = page.locator("#hottest td a").first();
     await link.waitFor();
@@ -291,6 +313,19 @@ describe("console", () => {
     await waitForCount("#site-map .link.leased", 10);
   });
 
+  test("says that an unreachable leader and its rates are unknown", async () => {
+    assert.deepEqual(await once(startCommand("put", "led-at-e", "key", "value", "--site", "e", "--timeout", "60"), "exit"), [0, null]);
+    await runClusterCommand("partition", "a", "e");
+    await lookUpGroup("led-at-e");
+    await waitForText("#group-details td", "unreachable");
+    await waitForText("#group-details dl > div", "Leaderunknown");
+    await waitForText("#group-details dl > div", "Requests/sunknown");
+    await waitForText("#hottest-table", /≥ \d|^Unknown/);
+    await page.getByRole("link", { name: "Close" }).click();
+    await runClusterCommand("heal");
+    await waitForText("#health", "Healthy");
+  });
+
   test("does not call the cluster unavailable when its own site is cut off", async () => {
     await runClusterCommand("partition", "a", "c,d,e");
     await waitForText("#verdict", "sites c, d and e do not answer the console, but their peers report that they vote");
@@ -334,7 +369,7 @@ describe("console", () => {
     await waitForText("#node-table .badge", "not voting");
     await waitForText("#summary > div", "Throughputunknown");
     await waitForText("#summary .note", /^failures\/s: ≥ [1-9]/);
-    await waitForText("#summary .note", "4,096 shards have no majority");
+    await waitForText("#summary .note", "no majority of 4,096 shards");
     await lookUpGroup("nobody");
     await waitForText("#group-details", "cannot tell whether anything has been committed");
     await lookUpGroup(HTML_GROUP_ID);
@@ -342,6 +377,8 @@ describe("console", () => {
     await waitForText("#group-details", "no majority");
     await waitForText("#group-details dl > div", "Leaderunknown");
     await waitForText("#group-details dl > div", "Deletedunknown");
+    await waitForText("#group-details", "a1: Writes and current reads are refused: only sites [a, b] are reachable");
+    assert.doesNotMatch(await page.locator("#group-details").innerText(), /finishConnect/);
     // The two live sites suspect each other by now, but the link between them works.
     await waitForCount("#site-map .link.down", 6);
     await page.emulateMedia({ colorScheme: "dark" });
@@ -361,5 +398,10 @@ describe("console", () => {
     processes[0].kill("SIGINT");
     await waitForText("#connection-error", "cannot be updated: kopra console is not reachable");
     assert.equal(await page.locator("#health").textContent(), "");
+  });
+
+  test("says that the console has restarted", async () => {
+    startCommand("console", "--port", new URL(consoleUrl).port);
+    await waitForText("#connection-error", "kopra console has restarted");
   });
 });

@@ -94,7 +94,7 @@ public final class Table<R extends Message> {
         writeRows(transaction, Collections.singletonMap(computeRowKey(row, value), value));
     }
 
-    /** Like {@link #putRow} for each row, with one read for all. After an exception, some of the rows may be written. */
+    /** Like {@link #putRow} for each row, with one read for all. Of several rows with one primary key, only the last is written, at the index of the first. After an exception, some of the rows may be written. */
     public void putRows(Transaction transaction, Collection<R> rows) {
         Map<Key, @Nullable ByteString> values = new LinkedHashMap<>();
         for (R row : rows) {

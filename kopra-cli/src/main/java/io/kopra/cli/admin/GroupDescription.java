@@ -19,12 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A group, as its voters report it. The placement is that of the replica with the highest commit position.
  *
- * @param leaderSite null without a majority, or if no voter that answers leads the group; the next write elects one
+ * @param leaderSite null without a majority, or if no voter that answers leads the group
+ * @param isLeaderKnown false if a voter that does not answer may lead. If it is true without a {@code leaderSite}, the next write elects one
  * @param position the highest commit position among the voters that answer
  * @param hasMajority false if the group may be at a later position, with another placement, or deleted
  * @param isKnownEmpty a majority of working voters has accepted no entry, so nothing was committed
  * @param size null unless it was requested and a full replica answers
- * @param requestsPerSecond from the clients of all sites
+ * @param requestsPerSecond from the clients of the sites that answer
  * @param conflictsPerSecond commits that are refused as stale
  * @param problems why requests are slow or refused, if they are
  */
@@ -38,6 +39,7 @@ public record GroupDescription(
         List<String> fullSites,
         List<String> readerSites,
         @Nullable String leaderSite,
+        boolean isLeaderKnown,
         boolean isDeleted,
         @Nullable Size size,
         long deadLetterCount,
@@ -120,6 +122,7 @@ public record GroupDescription(
                 latest.getFullSitesList(),
                 latest.getReaderSitesList(),
                 leaderSite,
+                hasMajority && (leaderSite != null || !hasPromiseToUnreachableSite(statuses, replicas)),
                 latest.getIsDeleted(),
                 statuses.stream()
                         .filter(ReplicaStatus::hasSize)
@@ -141,6 +144,14 @@ public record GroupDescription(
                 .max(Comparator.comparingLong(ReplicaStatus::getCommitPosition))
                 .map(ReplicaStatus::getLeaderSite)
                 .orElse(null);
+    }
+
+    /** A leader needs the promises of a majority, so one of any majority names it. */
+    private static boolean hasPromiseToUnreachableSite(List<ReplicaStatus> statuses, List<Replica> replicas) {
+        return replicas.stream()
+                .filter(replica -> replica.commitPosition() == null)
+                .anyMatch(replica -> statuses.stream()
+                        .anyMatch(status -> status.getLeaderSite().equals(replica.site())));
     }
 
     private static Replica describeReplica(

@@ -6,6 +6,7 @@ import io.kopra.cli.cluster.LocalNode;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
+import io.kopra.cli.framework.Text;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -86,7 +87,7 @@ public final class ClusterCommand {
             return CommandResult.createSuccess(
                     Map.of("config", cluster.getClientConfigFile().toString(), "nodes", nodes),
                     "The cluster is ready. Nodes: %d. To connect:%n  export KOPRA_CONFIG=%s"
-                            .formatted(nodes.size(), cluster.getClientConfigFile()));
+                            .formatted(nodes.size(), Text.quoteForShell(cluster.getClientConfigFile())));
         }
     }
 

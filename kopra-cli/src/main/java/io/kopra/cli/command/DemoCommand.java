@@ -14,6 +14,7 @@ import io.kopra.cli.console.ConsoleServer;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
+import io.kopra.cli.framework.Text;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,8 +115,8 @@ public final class DemoCommand implements KopraCommand {
                   %1$s status
                 """.formatted(
                         System.getenv().getOrDefault("KOPRA_LAUNCHER", "kopra"),
-                        cluster.getClientConfigFile(),
-                        cluster.getDirectory(),
+                        Text.quoteForShell(cluster.getClientConfigFile()),
+                        Text.quoteForShell(cluster.getDirectory()),
                         console.getUri(),
                         mail.describeAccount());
     }

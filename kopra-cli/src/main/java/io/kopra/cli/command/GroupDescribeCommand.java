@@ -67,7 +67,7 @@ final class GroupDescribeCommand implements KopraCommand {
                     ? "Nothing has been committed to it."
                     : "The voters that answer cannot tell whether anything has been committed to it.";
         }
-        String absentLeader = group.hasMajority() ? "none until the next write" : "unknown";
+        String absentLeader = group.isLeaderKnown() ? "none until the next write" : "unknown";
         return "Home: %s   Leader: %s   Full replicas: %s   Readers: %s"
                 .formatted(
                         group.homeSite(),
@@ -82,8 +82,10 @@ final class GroupDescribeCommand implements KopraCommand {
                 ? "unknown"
                 : "%s%,d bytes in %,d rows"
                         .formatted(size.isLowerBound() ? "at least " : "", size.byteCount(), size.rowCount());
-        return "Size: %s   Requests: %d/s   Conflicts: %d/s"
-                .formatted(sizeText, group.requestsPerSecond(), group.conflictsPerSecond());
+        String bound =
+                group.replicas().stream().anyMatch(replica -> replica.commitPosition() == null) ? "at least " : "";
+        return "Size: %s   Requests: %s%d/s   Conflicts: %s%d/s"
+                .formatted(sizeText, bound, group.requestsPerSecond(), bound, group.conflictsPerSecond());
     }
 
     private static String formatDescription(GroupDescription group) {

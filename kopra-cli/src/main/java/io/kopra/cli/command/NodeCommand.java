@@ -360,7 +360,12 @@ public final class NodeCommand {
                                     .formatted(member.getNodeName(), member.getAddress()));
                 }
             }
+            // The process of a decommissioned member still runs beside the others.
+            boolean isKnownNode =
+                    !MemberNames.findMembers(view.shardMap(), nodeName).isEmpty();
             return members.stream()
+                    .filter(member -> !isKnownNode
+                            || ShardRecords.findMemberByName(view.shardMap(), member.getNodeName()) != null)
                     .map(member -> MembershipChange.newBuilder().setSetAddress(member))
                     .toList();
         }

@@ -51,7 +51,7 @@ public final class TimerCommand {
     /** A write of one named timer. */
     abstract static class TimerWrite extends WriteCommand {
         @Mixin
-        DataEncoding encoding = new DataEncoding();
+        KeyEncoding encoding = new KeyEncoding();
 
         @Parameters(index = "1", paramLabel = "NAME", description = "The timer's key in its group.")
         String name = "";
@@ -61,7 +61,7 @@ public final class TimerCommand {
         }
 
         Key parseKey(String text) {
-            return Key.fromBytes(encoding.parseBytes(text));
+            return Key.fromBytes(encoding.parseKey(text));
         }
 
         static void setChange(CommitRequest.Builder commit, TimerChange change) {
@@ -221,7 +221,7 @@ public final class TimerCommand {
         ConnectionOptions connection = new ConnectionOptions();
 
         @Mixin
-        DataEncoding encoding = new DataEncoding();
+        KeyEncoding encoding = new KeyEncoding();
 
         @Parameters(paramLabel = "GROUP")
         String groupId = "";
@@ -231,7 +231,7 @@ public final class TimerCommand {
 
         @Override
         public CommandResult runCommand(Terminal terminal) throws Exception {
-            KeyRange range = KeyRanges.createPrefixRange(encoding.parseBytes(prefix));
+            KeyRange range = KeyRanges.createPrefixRange(encoding.parseKey(prefix));
             try (AsyncKopraClient client = connection.openClient()) {
                 long resumedCount = client.resumeTimers(groupId, range, connection.getTimeout())
                         .get();
@@ -247,7 +247,7 @@ public final class TimerCommand {
         ConnectionOptions connection = new ConnectionOptions();
 
         @Mixin
-        DataEncoding encoding = new DataEncoding();
+        KeyEncoding encoding = new KeyEncoding();
 
         @Parameters(paramLabel = "GROUP")
         String groupId = "";
@@ -260,16 +260,22 @@ public final class TimerCommand {
         public CommandResult runCommand(Terminal terminal) throws Exception {
             KeyRange range = afterName == null
                     ? KeyRanges.ALL_KEYS
-                    : KeyRanges.createRange(
-                            KeyRanges.computeSuccessor(encoding.parseBytes(afterName)), ByteString.EMPTY);
+                    : KeyRanges.createRange(KeyRanges.computeSuccessor(encoding.parseKey(afterName)), ByteString.EMPTY);
             TimerPage page;
             try (AsyncKopraClient client = connection.openClient()) {
                 page = client.listTimers(groupId, range, connection.getTimeout())
                         .get();
             }
             if (page.hasMore()) {
-                terminal.printProgress("More may follow; continue with --after-name "
-                        + encoding.formatBytes(page.timers().getLast().getKey()));
+                ByteString lastKey = page.timers().getLast().getKey();
+                terminal.printProgress("More may follow; continue with %s--after-name %s"
+                        .formatted(
+                                !encoding.isHex
+                                                && TupleKeys.describeKey(lastKey)
+                                                        .isPresent()
+                                        ? "--tuple "
+                                        : "",
+                                encoding.formatKey(lastKey)));
             }
             JsonArray timers = new JsonArray();
             page.timers().forEach(timer -> timers.add(describeTimer(timer)));
@@ -285,7 +291,7 @@ public final class TimerCommand {
 
         private JsonObject describeTimer(Timer timer) {
             JsonObject json = new JsonObject();
-            encoding.addField(json, "name", timer.getKey());
+            encoding.addKeyField(json, "name", timer.getKey());
             json.addProperty("due_time", formatDueTime(timer));
             json.addProperty("is_suspended", timer.getIsSuspended());
             JsonArray receivers = new JsonArray();
@@ -301,7 +307,7 @@ public final class TimerCommand {
         private List<@Nullable Object> formatRow(Timer timer) {
             QueueMessage message = timer.getMessage();
             return Arrays.<@Nullable Object>asList(
-                    encoding.formatBytes(timer.getKey()),
+                    encoding.formatKey(timer.getKey()),
                     formatDueTime(timer),
                     timer.getIsSuspended() ? "suspended" : "pending",
                     String.join(",", listReceivers(timer)),

@@ -1,10 +1,13 @@
 package io.kopra.cli.console;
 
+import com.google.common.collect.Sets;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.PeerStatus;
 import io.kopra.cli.admin.CatchUp;
 import io.kopra.cli.admin.ClusterStatus;
 import io.kopra.cli.admin.NodeStatuses;
+import io.kopra.cli.admin.NodeSummary;
 import io.kopra.cli.console.ConsoleState.HotGroup;
 import io.kopra.cli.console.ConsoleState.Sample;
 import io.kopra.cli.console.Traffic.StatusPair;
@@ -14,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -25,11 +29,18 @@ final class StateBuilder {
     /** The catch-up rate is the mean of this many samples. */
     private static final int CATCH_UP_SAMPLES = 10;
 
-    /** Twice the time in which a node suspects a silent peer, at the default lease duration. */
+    /** Twice the time in which a node suspects a silent peer, at the default lease duration. Release 0.6.0 gives no other evidence. */
     private static final long PEER_REPORT_DELAY_MS = 3_000;
+
+    /** The last reply of a failed member may arrive this long after the start of the poll that it has missed. */
+    private static final long LATE_REPLY_MS = 1_000;
 
     private final String viewpointSite;
     private final Map<String, Long> recentAnswerTimesMs = new HashMap<>();
+
+    /** For each member that does not answer, the time of the first poll that it has missed. */
+    private final Map<String, Long> silenceStartTimesMs = new HashMap<>();
+
     private final List<Sample> history = new ArrayList<>();
     private Map<ProcessId, NodeStatus> previousStatuses = Map.of();
     private long previousTimeMs;
@@ -49,8 +60,10 @@ final class StateBuilder {
         List<NodeStatus> answers = statuses.listAnswers();
         answers.forEach(status -> recentAnswerTimesMs.put(status.getNodeName(), timeMs));
         recentAnswerTimesMs.values().removeIf(answerTimeMs -> timeMs - answerTimeMs > PEER_REPORT_DELAY_MS);
-        Availability availability =
-                Availability.assessCluster(statuses.shardMap(), cluster.nodes(), recentAnswerTimesMs.keySet());
+        Availability availability = Availability.assessCluster(
+                statuses.shardMap(),
+                cluster.nodes(),
+                Sets.union(recentAnswerTimesMs.keySet(), findUnconfirmedNames(cluster, answers, timeMs)));
         Map<ProcessId, NodeStatus> currentStatuses = new HashMap<>();
         List<StatusPair> pairs = new ArrayList<>();
         for (NodeStatus status : answers) {
@@ -64,7 +77,8 @@ final class StateBuilder {
             }
         }
         if (previousTimeMs > 0) {
-            addSample(cluster, availability.hasUnmeasuredNodes(), pairs, timeMs);
+            addSample(
+                    cluster, availability.hasUnmeasuredNodes() || pairs.size() < currentStatuses.size(), pairs, timeMs);
         }
         previousStatuses = currentStatuses;
         previousTimeMs = timeMs;
@@ -84,6 +98,27 @@ final class StateBuilder {
                 peakPendingMoveCount,
                 estimateCatchUp(laggingCount, timeMs),
                 List.copyOf(history));
+    }
+
+    /** Returns the silent members that have replied to no peer since they fell silent. Peers may not suspect them yet. */
+    private Set<String> findUnconfirmedNames(ClusterStatus cluster, List<NodeStatus> answers, long timeMs) {
+        for (NodeSummary node : cluster.nodes()) {
+            if (node.isLive()) {
+                silenceStartTimesMs.remove(node.name());
+            } else {
+                silenceStartTimesMs.putIfAbsent(node.name(), timeMs);
+            }
+        }
+        Map<String, Long> replyTimesMs = answers.stream()
+                .flatMap(status -> status.getPeersList().stream())
+                .filter(peer -> peer.hasReplyAgeMillis() && silenceStartTimesMs.containsKey(peer.getNodeName()))
+                .collect(Collectors.toMap(
+                        PeerStatus::getNodeName, peer -> timeMs - peer.getReplyAgeMillis(), Math::max));
+        replyTimesMs
+                .entrySet()
+                .removeIf(reply ->
+                        reply.getValue() >= silenceStartTimesMs.getOrDefault(reply.getKey(), timeMs) + LATE_REPLY_MS);
+        return replyTimesMs.keySet();
     }
 
     private void addSample(ClusterStatus cluster, boolean isPartial, List<StatusPair> pairs, long timeMs) {

@@ -2,6 +2,7 @@ package io.kopra.cli.framework;
 
 import com.google.common.base.Strings;
 import com.google.protobuf.ByteString;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +11,12 @@ import java.util.stream.Collectors;
 /** Formats text for a terminal, so that users' data cannot act as control characters. */
 public final class Text {
     private Text() {}
+
+    /** Returns {@code path} as one word of a POSIX shell. */
+    public static String quoteForShell(Path path) {
+        String text = path.toString();
+        return text.matches("[\\w./+:@-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+    }
 
     /** Replaces each control character with {@code \xNN}. */
     public static String escapeText(String text) {

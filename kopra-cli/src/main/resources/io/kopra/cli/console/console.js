@@ -84,7 +84,7 @@ async function refreshState() {
     renderSiteMap(state);
     renderCharts(state);
     renderNodes(state);
-    renderHottestGroups(state.hottest_groups);
+    renderHottestGroups(state);
     shownTimeMs = state.time_ms;
     localPollTimeMs = Date.now() - ageMs;
     renderAge();

@@ -2,6 +2,8 @@
 
 /** @typedef {Node | string} Child */
 
+export const UNKNOWN = "unknown";
+
 const DECIMAL_FORMAT = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 2 });
 const INTEGER_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 
@@ -91,6 +93,32 @@ export function createBar(fraction) {
 /** @param {number | null | undefined} value */
 export function formatNumber(value) {
   return value == null ? "–" : (value < 10 ? DECIMAL_FORMAT : INTEGER_FORMAT).format(value);
+}
+
+/**
+ * Formats a total, as a lower bound or as unknown if it lacks some nodes' part.
+ * @param {number | undefined} total
+ * @param {boolean} isPartial
+ * @param {(value: number) => string} formatValue
+ */
+export function formatTotal(total, isPartial, formatValue = formatNumber) {
+  return total === undefined || (isPartial && total === 0) ? UNKNOWN : (isPartial ? "≥ " : "") + formatValue(total);
+}
+
+/**
+ * @param {number} count
+ * @param {string} noun has a regular plural
+ */
+export function inflectNoun(count, noun) {
+  return count === 1 ? noun : `${noun}s`;
+}
+
+/**
+ * @param {number} count
+ * @param {string} noun has a regular plural
+ */
+export function formatCount(count, noun) {
+  return `${formatNumber(count)} ${inflectNoun(count, noun)}`;
 }
 
 /** @param {number} milliseconds */

@@ -1,7 +1,7 @@
 /** The look-up of one group. */
 
 /** @import { Group } from "./state.js" */
-import { createElement, createTable, formatError, formatNumber, getElement, updateChildren } from "./dom.js";
+import { createElement, createTable, formatError, formatNumber, formatTotal, getElement, updateChildren } from "./dom.js";
 import { fetchGroup } from "./state.js";
 
 /** @type {Record<string, string | undefined>} */
@@ -9,11 +9,12 @@ const ROLE_CLASSES = { leader: "series-0", full: "good", unreachable: "critical"
 
 /** @param {string} groupId */
 export function formatGroupLink(groupId) {
-  return `#${new URLSearchParams({ group: groupId })}`;
+  return `#group=${encodeURIComponent(groupId)}`;
 }
 
 function getSelectedGroupId() {
-  return new URLSearchParams(location.hash.slice(1)).get("group");
+  // A fragment is no form, so a plus sign stands for itself.
+  return new URLSearchParams(location.hash.slice(1).replaceAll("+", "%2B")).get("group");
 }
 
 /** Opens the panel for the group in the page's address, or closes it if there is none. */
@@ -49,15 +50,16 @@ function createDetails(group) {
       : "The voters that answer cannot tell whether anything has been committed to this group.";
     return [createElement("p", "", text), problems];
   }
+  const isPartial = group.replicas.some((replica) => replica.role === "unreachable");
   const facts = [
     ["Position", formatNumber(group.position) + (group.has_majority ? "" : " or later")],
     ["Shard", String(group.shard)],
     ["Home", group.home_site],
-    ["Leader", group.leader_site ?? (group.has_majority ? "none until the next write" : "unknown")],
+    ["Leader", group.leader_site ?? (group.is_leader_known ? "none until the next write" : "unknown")],
     ["Full replicas", group.full_sites.join(", ")],
     ["Readers", group.reader_sites.join(", ")],
-    ["Requests/s", formatNumber(group.has_majority ? group.requests_per_second : null)],
-    ["Conflicts/s", formatNumber(group.has_majority ? group.conflicts_per_second : null)],
+    ["Requests/s", formatTotal(group.requests_per_second, isPartial)],
+    ["Conflicts/s", formatTotal(group.conflicts_per_second, isPartial)],
     ["Deleted", !group.has_majority ? "unknown" : group.is_deleted ? "yes" : "no"],
   ].map(([name, value]) => createElement("div", "", createElement("dt", "", name), createElement("dd", "", value)));
   const table = createTable(group.replicas, [

@@ -1,7 +1,7 @@
 /** The verdict on the cluster, as a badge and in words. */
 
 /** @import { State, VoterState } from "./state.js" */
-import { createElement, formatNumber, getElement, updateChildren } from "./dom.js";
+import { createElement, formatCount, formatNumber, getElement, updateChildren } from "./dom.js";
 import { listNodesInState } from "./state.js";
 
 const FAILURE_SAMPLE_COUNT = 3;
@@ -37,7 +37,7 @@ export function renderHealth(state) {
 function* listMajorityFindings(state) {
   const { availability } = state;
   if (availability.refusing_shard_count > 0) {
-    yield { className: "critical", label: "Unavailable", text: `${formatNumber(availability.refusing_shard_count)} shards have no majority.` };
+    yield { className: "critical", label: "Unavailable", text: `There is no majority for ${formatCount(availability.refusing_shard_count, "shard")}.` };
   }
   if (availability.unknown_shard_count > 0) {
     yield {

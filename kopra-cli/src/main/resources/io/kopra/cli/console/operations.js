@@ -1,7 +1,8 @@
 /** The row of figures on moves, upgrades, procedures and backups. */
 
 /** @import { State } from "./state.js" */
-import { createBar, formatDuration, formatNumber, getElement, updateChildren } from "./dom.js";
+import { createBar, formatCount, formatDuration, formatNumber, getElement, inflectNoun, updateChildren } from "./dom.js";
+import { getNodeName } from "./state.js";
 import { createFigure } from "./summary.js";
 
 /** The threshold of the alert KopraBackupOverdue. */
@@ -24,8 +25,8 @@ function createMoveFigure({ cluster, peak_pending_move_count: peakCount }) {
   if (cluster.pending_move_count + cluster.copying_shard_count + cluster.backfill_group_count === 0) {
     return createFigure("Moves", "", ["none", ""], "");
   }
-  const figure = createFigure("Moves", "warning", [formatNumber(cluster.pending_move_count), "shards to go"],
-    `copying ${formatNumber(cluster.copying_shard_count)} shards; rows of ${formatNumber(cluster.backfill_group_count)} groups left`);
+  const figure = createFigure("Moves", "warning", [formatNumber(cluster.pending_move_count), `${inflectNoun(cluster.pending_move_count, "shard")} to go`],
+    `copying ${formatCount(cluster.copying_shard_count, "shard")}; rows of ${formatCount(cluster.backfill_group_count, "group")} left`);
   if (peakCount > 0) {
     figure.append(createBar(1 - cluster.pending_move_count / peakCount));
   }
@@ -34,7 +35,8 @@ function createMoveFigure({ cluster, peak_pending_move_count: peakCount }) {
 
 /** @param {State} state */
 function createReleaseFigure({ cluster }) {
-  const nodes = cluster.nodes.filter((node) => node.is_live);
+  // The members of a node have one release.
+  const nodes = [...Map.groupBy(cluster.nodes.filter((node) => node.is_live), getNodeName).values()].map(([member]) => member);
   const releases = [...new Set(nodes.map((node) => node.release))].sort((first, second) => second.localeCompare(first, "en", { numeric: true }));
   /** @param {string} release */
   const countNodes = (release) => nodes.filter((node) => node.release === release).length;

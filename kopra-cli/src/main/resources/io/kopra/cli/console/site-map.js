@@ -1,6 +1,6 @@
 /** @import { Site, SiteLink, State, VoterState } from "./state.js" */
 import { createSvgElement, formatNumber, getElement, updateChildren } from "./dom.js";
-import { listNodesInState } from "./state.js";
+import { countNodesInState, listNodesInState } from "./state.js";
 
 /** @typedef {{x: number, y: number}} Point */
 
@@ -81,21 +81,23 @@ function createLink(start, end, directions) {
  */
 function classifySite(site, state) {
   /** @param {VoterState[]} voterStates */
-  const countNodes = (...voterStates) => listNodesInState(state, ...voterStates).filter((node) => node.site === site.name).length;
-  const votingCount = countNodes("VOTING", "REPORTED_VOTING");
+  const countMembers = (...voterStates) => listNodesInState(state, ...voterStates).filter((node) => node.site === site.name).length;
+  const members = state.cluster.nodes.filter((member) => member.site === site.name);
+  const votingCount = countMembers("VOTING", "REPORTED_VOTING");
   const links = state.links.filter((link) => link.site === site.name);
-  if (site.live_node_count === 0 && votingCount === 0) {
-    return countNodes("UNKNOWN") > 0 ? ["unknown", "Unknown"] : ["critical", "Unreachable"];
+  if (!members.some((member) => member.is_live) && votingCount === 0) {
+    return countMembers("UNKNOWN") > 0 ? ["unknown", "Unknown"] : ["critical", "Unreachable"];
   }
-  if (countNodes("COPYING") > 0) {
+  if (countMembers("COPYING") > 0) {
     return ["warning", "Copying"];
   }
   if (votingCount === 0) {
     const isCutOff = links.length > 0 && links.every((link) => link.silent_count === link.pair_count);
     return ["critical", isCutOff ? "Cut off" : "Not voting"];
   }
-  if (votingCount < site.node_count) {
-    return ["warning", `${votingCount} of ${site.node_count} voting`];
+  if (votingCount < members.length) {
+    const nodeCount = countNodesInState(state, members, "VOTING", "REPORTED_VOTING");
+    return ["warning", nodeCount === 0 ? "Partly voting" : `${nodeCount} of ${site.node_count} voting`];
   }
   return ["good", site.is_witness_only ? "Witness" : "Voting"];
 }

@@ -27,11 +27,12 @@
  * @typedef {{site: string, node: string, role: string, commit_position: number | null, last_position: number | null,
  *   stable_position: number | null, waiting_request_count: number, outbox_message_count: number}} Replica
  * @typedef {{group_id: string, shard: number, position: number, has_majority: boolean, is_known_empty: boolean,
- *   home_site: string, full_sites: string[], reader_sites: string[], leader_site: string | null, is_deleted: boolean,
+ *   home_site: string, full_sites: string[], reader_sites: string[], leader_site: string | null, is_leader_known: boolean, is_deleted: boolean,
  *   requests_per_second: number, conflicts_per_second: number, problems: string[], replicas: Replica[]}} Group
  */
 
 const REQUEST_TIMEOUT_MS = 10_000;
+const FORBIDDEN_STATUS = 403;
 
 /** @returns {Promise<{state: State, ageMs: number}>} */
 export async function fetchState() {
@@ -45,6 +46,33 @@ export async function fetchState() {
  */
 export function listNodesInState({ cluster, availability }, ...voterStates) {
   return cluster.nodes.filter((node) => voterStates.includes(availability.states_by_node[node.name]));
+}
+
+/**
+ * Returns the name of the node that runs `member`. The members of node a1 are a1, a1+1, and so on.
+ * @param {NodeSummary} member
+ */
+export function getNodeName(member) {
+  return member.name.split("+")[0];
+}
+
+/**
+ * Counts the nodes of `members` whose members are all in one of `voterStates`.
+ * @param {State} state
+ * @param {NodeSummary[]} members
+ * @param {VoterState[]} voterStates
+ */
+export function countNodesInState({ availability }, members, ...voterStates) {
+  return [...Map.groupBy(members, getNodeName).values()]
+    .filter((siblings) => siblings.every((member) => voterStates.includes(availability.states_by_node[member.name]))).length;
+}
+
+/**
+ * Returns whether a node that may have clients does not answer, so that totals are lower bounds.
+ * @param {State} state
+ */
+export function hasUnmeasuredNodes(state) {
+  return listNodesInState(state, "UNKNOWN", "SUSPECTED", "REPORTED_VOTING").length > 0;
 }
 
 /**
@@ -63,6 +91,10 @@ async function fetchResponse(path) {
       ? `kopra console has not answered within ${REQUEST_TIMEOUT_MS / 1_000} s`
       : `kopra console is not reachable at ${location.host}`);
   });
+  // The same path has served this page, so its token was valid then.
+  if (response.status === FORBIDDEN_STATUS) {
+    throw new Error("kopra console has restarted with a new access token; open the address that it has printed");
+  }
   if (!response.ok) {
     throw new Error(await response.text());
   }

@@ -1,27 +1,27 @@
 /** The row of figures. A total that lacks some nodes' part is shown as a lower bound, or as unknown. */
 
 /** @import { State } from "./state.js" */
-import { createBar, createElement, formatDuration, formatNumber, getElement, updateChildren } from "./dom.js";
-import { listNodesInState } from "./state.js";
+import { UNKNOWN, createBar, createElement, formatCount, formatDuration, formatNumber, formatTotal, getElement, inflectNoun, updateChildren } from "./dom.js";
+import { countNodesInState, hasUnmeasuredNodes, listNodesInState } from "./state.js";
 
 const QUEUE_LAG_WARNING_MS = 10_000;
-const UNKNOWN = "unknown";
 
 /** @param {State} state */
 export function renderSummary(state) {
   const { cluster } = state;
   const traffic = state.history.at(-1)?.traffic;
-  const isPartial = listNodesInState(state, "UNKNOWN", "SUSPECTED", "REPORTED_VOTING").length > 0;
-  const votingCount = listNodesInState(state, "VOTING", "REPORTED_VOTING").length;
+  const isPartial = hasUnmeasuredNodes(state);
+  const isTrafficPartial = isPartial || (state.history.at(-1)?.is_partial ?? false);
+  const votingCount = countNodesInState(state, cluster.nodes, "VOTING", "REPORTED_VOTING");
   const hasUnknownNodes = listNodesInState(state, "UNKNOWN").length > 0;
   const commits = traffic?.commits;
   updateChildren(getElement("summary"),
     createToleranceFigure(state, hasUnknownNodes),
     createFigure("Voting nodes", votingCount < cluster.node_count ? "warning" : "",
       [formatTotal(votingCount, hasUnknownNodes), `of ${cluster.node_count}`], `${cluster.live_node_count} answering`),
-    createFigure("Throughput", "", [formatTotal(traffic && traffic.reads.per_second + traffic.commits.per_second, isPartial), "requests/s"],
-      `failures/s: ${formatTotal(traffic?.failures_per_second, isPartial)}`),
-    createFigure("Commit latency", "", [commits?.p50_ms == null && isPartial ? UNKNOWN : formatNumber(commits?.p50_ms), "ms p50"],
+    createFigure("Throughput", "", [formatTotal(traffic && traffic.reads.per_second + traffic.commits.per_second, isTrafficPartial), "requests/s"],
+      `failures/s: ${formatTotal(traffic?.failures_per_second, isTrafficPartial)}`),
+    createFigure("Commit latency", "", [commits?.p50_ms == null && isTrafficPartial ? UNKNOWN : formatNumber(commits?.p50_ms), "ms p50"],
       commits?.p99_ms == null ? "no commit seen" : `${formatNumber(commits.p99_ms)} ms p99`),
     createCatchUpFigure(state),
     createFigure("Queue lag", cluster.oldest_message_age_ms > QUEUE_LAG_WARNING_MS ? "warning" : "",
@@ -30,28 +30,19 @@ export function renderSummary(state) {
 }
 
 /**
- * @param {number | undefined} total
- * @param {boolean} isPartial
- * @param {(value: number) => string} formatValue
- */
-function formatTotal(total, isPartial, formatValue = formatNumber) {
-  return total === undefined || (isPartial && total === 0) ? UNKNOWN : (isPartial ? "≥ " : "") + formatValue(total);
-}
-
-/**
  * @param {State} state
  * @param {boolean} hasUnknownNodes
  */
 function createToleranceFigure({ availability, cluster: { sites } }, hasUnknownNodes) {
   const title = "Fault tolerance";
-  const unit = `of ${sites.length} sites`;
+  const unit = `of ${formatCount(sites.length, "site")}`;
   if (availability.refusing_shard_count > 0) {
     return createFigure(title, "critical", ["0", unit], "the majority is lost");
   }
   return createFigure(title, availability.fault_tolerance < Math.floor(sites.length / 2) ? "warning" : "good",
     [formatTotal(availability.fault_tolerance, hasUnknownNodes), unit],
     availability.unknown_shard_count > 0
-      ? `${formatNumber(availability.unknown_shard_count)} shards have no majority reachable from here`
+      ? `no majority of ${formatCount(availability.unknown_shard_count, "shard")} is reachable from here`
       : "can still fail without an outage");
 }
 
@@ -64,7 +55,7 @@ function createCatchUpFigure(state) {
   const isCopying = listNodesInState(state, "COPYING").length > 0;
   const isPartial = changeCount > 0 || isCopying || cluster.nodes.some((node) => !node.is_voting);
   /** @type {[string, string]} */
-  const value = [formatTotal(backlogCount - changeCount, isPartial), "replicas behind"];
+  const value = [formatTotal(backlogCount - changeCount, isPartial), `${inflectNoun(backlogCount - changeCount, "replica")} behind`];
   if (isCopying) {
     return createFigure("Catch-up", "warning", value, "shards are still being copied");
   }
@@ -72,7 +63,7 @@ function createCatchUpFigure(state) {
     const note = cluster.is_fully_replicated ? "fully replicated" : "not fully replicated";
     return createFigure("Catch-up", "", value, isPartial ? "some nodes cannot report it" : note);
   }
-  const changeNote = changeCount === 0 ? "" : `${formatNumber(changeCount)} changes unread; `;
+  const changeNote = changeCount === 0 ? "" : `${formatCount(changeCount, "change")} unread; `;
   const rateNote = secondsLeft === null ? "not falling" : `${formatNumber(rate)}/s, about ${formatDuration(1_000 * secondsLeft)} left`;
   const figure = createFigure("Catch-up", "warning", value, changeNote + rateNote);
   figure.append(createBar(1 - backlogCount / state.peak_lagging_group_count));

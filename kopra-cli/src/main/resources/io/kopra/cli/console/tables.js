@@ -1,8 +1,9 @@
 /** The tables of nodes and of the hottest groups. */
 
-/** @import { HotGroup, NodeSummary, State, VoterState } from "./state.js" */
-import { createBar, createElement, createTable, formatNumber, getElement, updateChildren } from "./dom.js";
+/** @import { NodeSummary, State, VoterState } from "./state.js" */
+import { createBar, createElement, createTable, formatNumber, formatTotal, getElement, updateChildren } from "./dom.js";
 import { formatGroupLink } from "./group.js";
+import { hasUnmeasuredNodes } from "./state.js";
 
 const MAX_LISTED_NODES = 100;
 
@@ -46,9 +47,11 @@ export function renderNodes({ cluster: { nodes }, availability }) {
 
 /**
  * Keeps the rows in their order while the pointer or the keyboard is on them, so that a link does not change its target.
- * @param {HotGroup[]} groups
+ * @param {State} state
  */
-export function renderHottestGroups(groups) {
+export function renderHottestGroups(state) {
+  const groups = state.hottest_groups;
+  const isPartial = hasUnmeasuredNodes(state);
   const container = getElement("hottest-table");
   const isInUse = listedGroupIds.length > 0 && (hasPointer || container.querySelector(":focus-visible") !== null);
   const groupsById = new Map(groups.map((group) => [group.group_id, group]));
@@ -62,10 +65,10 @@ export function renderHottestGroups(groups) {
       createBar(group === undefined ? 0 : group.requests_per_second / groups[0].requests_per_second));
   };
   updateChildren(container, listedGroupIds.length === 0
-    ? createElement("p", "note", "No group is busy enough to stand out in the sample.")
+    ? createElement("p", "note", isPartial ? "Unknown: some nodes do not answer, and no other reports a busy group." : "No group is busy enough to stand out in the sample.")
     : createTable(listedGroupIds, [
       ["Group", "wrapped", createGroupCell],
-      ["Busiest node", "", (groupId) => groupsById.get(groupId)?.node ?? "–"],
-      ["Requests/s", "number", (groupId) => formatNumber(groupsById.get(groupId)?.requests_per_second)],
+      [isPartial ? "Busiest that answers" : "Busiest node", "", (groupId) => groupsById.get(groupId)?.node ?? "–"],
+      ["Requests/s", "number", (groupId) => groupsById.has(groupId) ? formatTotal(groupsById.get(groupId)?.requests_per_second, isPartial) : "–"],
     ]));
 }

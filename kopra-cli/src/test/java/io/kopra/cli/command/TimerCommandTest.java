@@ -163,6 +163,18 @@ class TimerCommandTest {
         assertThat(result.get("watched_count").getAsInt()).isEqualTo(15);
     }
 
+    @Test
+    void takesAndPrintsTupleNames() {
+        String name = "[\"reminder\",9]";
+        cli.runJson("timer", "set", "tuples", name, "--tuple", "--at", FUTURE_TIME, "--call", "p")
+                .requireSuccess();
+
+        assertThat(cli.runJson("timer", "list", "tuples").requireSuccess().toString())
+                .contains("\"name_tuple\":" + name);
+        cli.runJson("timer", "resume-all", "tuples", "--tuple", "--prefix", "[\"reminder\"]")
+                .requireSuccess();
+    }
+
     private boolean cancelTimer(String name) {
         return cli.runJson("timer", "cancel", "g", name)
                 .requireSuccess()

@@ -6,6 +6,7 @@ import io.kopra.api.proto.LatencyBucket;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.cli.admin.CatchUp;
@@ -207,6 +208,32 @@ class StateBuilderTest {
                         .statesByNode())
                 .containsEntry("b1", VoterState.VOTING)
                 .containsEntry("c1", VoterState.COPYING);
+    }
+
+    @Test
+    void ignoresAReportUntilTheSilentPeerHasRepliedAgain() {
+        addStatuses();
+        answeringCount = 1;
+        for (long ageMillis = 1_900; ageMillis < 10_000; ageMillis += 2_000) {
+            for (PeerStatus.Builder peer : nodes.get(0).getPeersBuilderList()) {
+                peer.setReplyAgeMillis(ageMillis);
+            }
+            assertThat(addStatuses().availability().unknownShardCount()).isEqualTo(4);
+        }
+
+        nodes.get(0).getPeersBuilder(0).setReplyAgeMillis(100);
+
+        assertThat(addStatuses().availability().unknownShardCount()).isZero();
+    }
+
+    @Test
+    void sampleIsPartialIfANodeHasJustReturned() {
+        answeringCount = 2;
+        addStatuses();
+        answeringCount = 3;
+
+        assertThat(addStatuses().history().getLast().isPartial()).isTrue();
+        assertThat(addStatuses().history().getLast().isPartial()).isFalse();
     }
 
     /** Each call is two seconds after the previous one. */

@@ -19,12 +19,16 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a connection that carries length-prefixed frames. It is the last handler of its channel, and confined to its thread. */
 public abstract class FramedStream extends ByteToMessageDecoder {
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
     private static final String CLOSED_CAUSE = "the connection was closed";
+
+    /** Netty begins the message of a failed system call with its name, as in "finishConnect(..) failed with error(-111): ". */
+    private static final Pattern SYSTEM_CALL_PREFIX = Pattern.compile("^\\w+\\(\\.\\.\\) failed[^:]*: ");
 
     private final int maxPayloadBytes;
     private @Nullable Channel channel;
@@ -69,7 +73,9 @@ public abstract class FramedStream extends ByteToMessageDecoder {
         Throwable cause = Throwables.getRootCause(failure);
         return cause instanceof ClosedChannelException
                 ? CLOSED_CAUSE
-                : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+                : SYSTEM_CALL_PREFIX
+                        .matcher(Objects.requireNonNullElse(cause.getMessage(), cause.toString()))
+                        .replaceFirst("");
     }
 
     /** {@code handler} runs if the stream closes before the other end has sent its hello. */

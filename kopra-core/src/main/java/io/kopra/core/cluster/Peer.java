@@ -106,6 +106,10 @@ public final class Peer {
         return isLinked;
     }
 
+    public long getLastReplyNanos() {
+        return lastReplyNanos;
+    }
+
     public Heartbeat getLastHeartbeat() {
         return lastHeartbeat;
     }

@@ -22,6 +22,7 @@ import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.RowSpace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
@@ -100,6 +101,8 @@ final class Inspector {
                     .setSiteName(topology.getSiteName(peer.getSite()))
                     .setIsSuspected(peer.isSuspected())
                     .setIsSilent(peer.isSilent())
+                    .setReplyAgeMillis(TimeUnit.NANOSECONDS.toMillis(
+                            Math.max(0, runtime.getNowNanos() - peer.getLastReplyNanos())))
                     .setIsRelayed(!peer.isLinked() && !peer.isSuspected())
                     .setRoundTripMicros(peer.getRoundTripMicros())
                     .setHasGrant(roles.leases.hasGrant(peer))
@@ -191,7 +194,8 @@ final class Inspector {
                     voters.hasReadableMajority()
                             ? "Writes are refused: the storage of too many voters is stalled"
                             : "Writes and current reads are refused: only sites %s are reachable"
-                                    .formatted(topology.listSiteNames(voters.getReadableSites())));
+                                    .formatted(topology.listSiteNames(
+                                            voters.getReadableSites() | voters.getResponsiveSites())));
         } else if (!roles.leases.hasMajorityGrant(voters)) {
             problems.add("Current reads need a round trip: this node lacks leases from a majority");
         } else if (!voters.hasWritableMajority(runtime.isDiskFull())) {

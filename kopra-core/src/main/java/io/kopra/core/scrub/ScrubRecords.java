@@ -1,5 +1,6 @@
 package io.kopra.core.scrub;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Divergence;
 import io.kopra.core.environment.StoreSnapshot;
@@ -47,7 +48,12 @@ final class ScrubRecords {
             return;
         }
         ScrubRecord.Builder builder = record.toBuilder().addDivergences(divergence);
-        saveRecord(builder.getDivergencesCount() > MAX_DIVERGENCES ? builder.removeDivergences(0) : builder);
+        if (builder.getDivergencesCount() > MAX_DIVERGENCES) {
+            // A repaired divergence is also reported by its saved copy, so it goes before an unrepaired one.
+            builder.removeDivergences(Math.max(
+                    0, Iterables.indexOf(builder.getDivergencesList(), kept -> kept.getRepairedSitesCount() > 0)));
+        }
+        saveRecord(builder);
     }
 
     boolean hasUnrepairedDivergence(String groupId) {

@@ -128,7 +128,7 @@ public final class Scrubber {
         records = new ScrubRecords(runtime, batches);
         schedule = new ScrubSchedule(runtime, topology, replicas);
         rechecks = new RecheckSchedule(runtime);
-        skippedGroups = new SkippedGroups(runtime);
+        skippedGroups = new SkippedGroups(runtime, records);
         transfers = new FindingTransfers(runtime, topology, messenger, batches, records, rechecks);
         getDivergences().stream()
                 .map(Divergence::getGroupId)
@@ -260,7 +260,10 @@ public final class Scrubber {
         }
         int sites = getLiveRowSites(replica, voters);
         boolean hasFinding = records.hasUnrepairedDivergence(replica.getGroupId());
-        boolean isAsking = isRegularAsker(replica, voters) || isRecheck || hasFinding;
+        boolean isAsking = isRegularAsker(replica, voters)
+                || isRecheck
+                || hasFinding
+                || skippedGroups.isReported(replica.getGroupId());
         if (isAsking && SiteSets.countSites(sites) > 1) {
             int askedSites = sites | (voters.getLiveSites() & topology.getStorageSites());
             Comparison comparison = new Comparison(replica.getLastPosition(), askedSites, computeDeadlineNanos());

@@ -1,5 +1,6 @@
 package io.kopra.core.scrub;
 
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.LinkedHashSet;
@@ -12,27 +13,44 @@ final class SkippedGroups {
     private static final int MAX_REPORTED_GROUPS = 16;
 
     private final NodeRuntime runtime;
+    private final ScrubRecords records;
     private final RecheckSchedule retries;
     private final Set<String> reportedGroupIds = new LinkedHashSet<>();
 
-    SkippedGroups(NodeRuntime runtime) {
+    SkippedGroups(NodeRuntime runtime, ScrubRecords records) {
         this.runtime = runtime;
+        this.records = records;
         retries = new RecheckSchedule(runtime);
+        reportedGroupIds.addAll(records.getRecord().getSkippedGroupIdsList());
+        reportedGroupIds.forEach(retries::addGroup);
     }
 
     /** A replica that is briefly behind refuses a query, so without {@code isTimeout} only a repeated failure is reported. */
     void recordFailure(String groupId, boolean isTimeout) {
         if (!retries.addGroup(groupId) || isTimeout) {
             runtime.countEvent(EventCounts.Event.SKIPPED_SCRUBS);
-            if (reportedGroupIds.size() < MAX_REPORTED_GROUPS) {
-                reportedGroupIds.add(groupId);
+            if (reportedGroupIds.size() < MAX_REPORTED_GROUPS && reportedGroupIds.add(groupId)) {
+                saveReportedGroups();
             }
         }
     }
 
     void removeGroup(String groupId) {
         retries.removeGroup(groupId);
-        reportedGroupIds.remove(groupId);
+        if (reportedGroupIds.remove(groupId)) {
+            saveReportedGroups();
+        }
+    }
+
+    boolean isReported(String groupId) {
+        return reportedGroupIds.contains(groupId);
+    }
+
+    private void saveReportedGroups() {
+        if (runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)) {
+            records.saveRecord(
+                    records.getRecord().toBuilder().clearSkippedGroupIds().addAllSkippedGroupIds(reportedGroupIds));
+        }
     }
 
     /** Returns the next group whose retry is due, or null. */

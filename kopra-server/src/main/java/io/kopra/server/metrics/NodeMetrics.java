@@ -1,6 +1,7 @@
 package io.kopra.server.metrics;
 
 import com.google.common.primitives.Longs;
+import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.StageDelays;
@@ -26,6 +27,7 @@ import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -44,9 +46,12 @@ public final class NodeMetrics implements AutoCloseable {
     private final NodeMonitor monitor;
     private final Supplier<Optional<StorageStatistics>> storageReader;
     private final List<PeerGauge> peerGauges;
+    private final List<GroupGauge> groupGauges = new ArrayList<>();
 
     /** Read once for each scrape. */
     private Optional<StorageStatistics> storage = Optional.empty();
+
+    private record GroupGauge(MultiGauge gauge, ToDoubleFunction<NodeStatus> value) {}
 
     private record PeerGauge(MultiGauge gauge, ToDoubleFunction<PeerStatus> value) {}
 
@@ -114,6 +119,13 @@ public final class NodeMetrics implements AutoCloseable {
                         .register(registry);
             }
         }
+        for (GroupGauge groupGauge : groupGauges) {
+            groupGauge.gauge.register(
+                    status.getState() == NodeState.RUNNING
+                            ? List.of(MultiGauge.Row.of(Tags.empty(), groupGauge.value.applyAsDouble(status)))
+                            : List.of(),
+                    true);
+        }
         for (PeerGauge peerGauge : peerGauges) {
             peerGauge.gauge.register(
                     status.getPeersList().stream()
@@ -156,13 +168,13 @@ public final class NodeMetrics implements AutoCloseable {
         registerStatusGauge("learning.shards", NodeStatus::getLearningShardCount);
         registerStatusGauge("backfill.groups", NodeStatus::getBackfillGroupCount);
         registerStatusGauge("standby.shards", NodeStatus::getStandbyShardCount);
-        registerStatusGauge("lagging.groups", NodeStatus::getLaggingGroupCount);
-        registerStatusGauge("outbox.groups", NodeStatus::getOutboxGroupCount);
-        registerStatusGauge("oldest.due.timer.age.seconds", status -> status.getOldestDueTimerAgeMillis() / 1e3);
-        registerStatusGauge("oldest.message.age.seconds", status -> status.getOldestMessageAgeMillis() / 1e3);
+        registerGroupGauge("lagging.groups", NodeStatus::getLaggingGroupCount);
+        registerGroupGauge("outbox.groups", NodeStatus::getOutboxGroupCount);
+        registerGroupGauge("oldest.due.timer.age.seconds", status -> status.getOldestDueTimerAgeMillis() / 1e3);
+        registerGroupGauge("oldest.message.age.seconds", status -> status.getOldestMessageAgeMillis() / 1e3);
         registerStatusGauge("restore.unfinished", status -> toNumber(status.getIsRestoring()));
-        registerStatusGauge("dead.letters", NodeStatus::getDeadLetterCount);
-        registerStatusGauge("dead.letter.groups", NodeStatus::getDeadLetterGroupCount);
+        registerGroupGauge("dead.letters", NodeStatus::getDeadLetterCount);
+        registerGroupGauge("dead.letter.groups", NodeStatus::getDeadLetterGroupCount);
         registerStatusGauge("wal.stalled", status -> toNumber(status.getIsWalStalled()));
         registerStatusGauge(
                 "store.stuck", status -> toNumber(!status.getStoreStall().isEmpty()));
@@ -192,6 +204,11 @@ public final class NodeMetrics implements AutoCloseable {
 
     private void registerStatusGauge(String name, ToDoubleFunction<NodeStatus> value) {
         registerGauge(name, () -> value.applyAsDouble(monitor.getStatus()));
+    }
+
+    /** The gauge is absent while the node does not run, since it has not read its groups then. NaN would spoil a sum over the nodes. */
+    private void registerGroupGauge(String name, ToDoubleFunction<NodeStatus> value) {
+        groupGauges.add(new GroupGauge(MultiGauge.builder("kopra." + name).register(registry), value));
     }
 
     private void registerStorageGauge(String name, ToDoubleFunction<StorageStatistics> value) {

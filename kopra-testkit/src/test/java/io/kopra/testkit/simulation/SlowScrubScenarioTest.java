@@ -11,6 +11,7 @@ import io.kopra.api.Limits;
 import io.kopra.api.Mutations;
 import io.kopra.api.proto.Mutation;
 import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.workload.Action;
 import java.time.Duration;
 import java.util.List;
@@ -57,6 +58,25 @@ class SlowScrubScenarioTest {
                 sent -> sent.receiverSite() == C && !sent.message().hasScrub());
         script.commitWrite(A);
         assertReportedUntil(endLag);
+    }
+
+    @Test
+    void groupThatTheScrubberCannotCompareStaysReportedAfterARestart() {
+        ScriptedCluster script = ScriptedCluster.startWithGroup(
+                ScriptedCluster.createTiming(Timing.DEFAULT.replacementDelay(), Duration.ofNanos(20 * LEASE_NANOS)));
+        script.dropMessages(sent -> sent.senderSite() == C
+                && sent.message().hasScrub()
+                && sent.body().groupId().equals(GROUP_ID));
+        Machine home = script.getMachine(A);
+        script.runUntil(() -> home.getStatus().getUnscrubbedGroupIdsList().contains(GROUP_ID));
+        script.runFor(LEASE_NANOS);
+
+        home.killProcess().run();
+        script.runFor(3 * LEASE_NANOS);
+
+        assertThat(home.getStatus().getUnscrubbedGroupIdsList())
+                .as("the unscrubbed groups after the restart")
+                .contains(GROUP_ID);
     }
 
     private void assertReportedUntil(Runnable endFault) {

@@ -34,7 +34,7 @@ Every control message carries its sender's position, id and outages, and one gat
 | A shard copy | The joiner ignores the sources of other histories. Waiting for them would need new messages, and could block a recovery |
 | An idle group | A change list that names an accept of a site that this replica saw absent starts a probe. So do retained entries that cannot become stable although the absent site is back |
 
-The system group is exempt, since maps have their own hash chain.
+The system group was exempt at first, since maps have their own hash chain.
 
 ## Resolution
 

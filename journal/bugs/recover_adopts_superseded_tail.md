@@ -35,3 +35,8 @@ By reading, it still misses a witness that has already dropped the entry.
 ## Tests
 
 `PositionScenarioTest.recoveryDoesNotAdoptATailThatFollowsAReplacedEntry` and `recoveryDoesNotJoinTheTailOfOneSurvivorToADifferentEntryOfAnother`.
+
+## The witness that has dropped the entry
+
+That case cannot occur. A witness drops an entry only at a stable position. If no survivor has rows there, the group's rows are lost, and the recovery skips past every log.
+If one has, those rows name the entry, and a tail is applied only to the history id that it follows. `recoveryDoesNotAdoptATailWhoseReplacementOnlyAWitnessHasCommitted` scripts the first case, and needed no fix.

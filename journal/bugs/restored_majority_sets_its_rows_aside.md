@@ -13,7 +13,7 @@
 - Giving up the peers that contradict it, as with silent ones. They have the latest commits.
 - Letting `recover` read such a disk. The node would need a state in which it serves copies and has no incarnation.
 
-**Not covered.** A node that is already running when a peer proves a loss, or whose watermark is intact after a snapshot of its memory, still sets its data aside at once. So does one that a later map or a joining member contradicts.
+**Not covered at first,** and fixed with [detected_rollback_makes_no_saved_copy](detected_rollback_makes_no_saved_copy.md). A node that is already running when a peer proves a loss, or whose watermark is intact after a snapshot of its memory, still sets its data aside at once. So does one that a later map or a joining member contradicts.
 Overruling a joiner was tried: no resync lists it, so its copy of the lost history forked the system group (seed 70000217 with a loss in every run).
 A group that goes on from older rows also discards the entries that only a log held, with no saved copy (`forced_start_discards_logged_entries`). Saving them at the forced nodes would not be enough:
 a witness discards its own at an ordinary skip, and cannot tell that the rows were lost. The simulator exempts those entries, where it used to exempt the whole disk.

@@ -36,8 +36,17 @@ public record GroupLister(PartitionLister lister) {
 
     /** Returns the ids of the groups that may have dead letters, deleted or not. */
     public Iterator<String> listDeadLetterGroupIds() {
-        ListGroupsRequest template =
-                ListGroupsRequest.newBuilder().setRequiresDeadLetters(true).build();
+        return listGroupIds(
+                ListGroupsRequest.newBuilder().setRequiresDeadLetters(true).build());
+    }
+
+    /** Returns the ids of the groups that a recovery or a forced start has emptied or set back since their last restore or deletion. */
+    public Iterator<String> listLostRowsGroupIds() {
+        return listGroupIds(
+                ListGroupsRequest.newBuilder().setOnlyWithLostRows(true).build());
+    }
+
+    private Iterator<String> listGroupIds(ListGroupsRequest template) {
         return listPartitions(partition -> lister.listGroups(partition, template).stream()
                 .map(ListedGroup::getGroupId)
                 .filter(GroupLister::isUserGroup)

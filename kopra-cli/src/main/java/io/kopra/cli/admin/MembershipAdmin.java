@@ -296,7 +296,13 @@ public final class MembershipAdmin {
         if (executor == null
                 || !view.isRunning(executor)
                 || view.getStatus(executor).getShardMapVersion() < shardMap.getVersion()) {
-            throw new KopraException(ErrorCode.UNAVAILABLE, "No node runs with the newest shard map");
+            String reason = executor == null ? "" : view.getStatus(executor).getWaitingReason();
+            throw new KopraException(
+                    ErrorCode.UNAVAILABLE,
+                    executor == null || reason.isEmpty()
+                            ? "No node runs with the newest shard map"
+                            : "Node %s must make the change, and does not run. %s"
+                                    .formatted(executor.getNodeName(), reason));
         }
         return executor;
     }

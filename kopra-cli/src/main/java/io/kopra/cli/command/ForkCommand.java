@@ -33,7 +33,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -95,15 +94,16 @@ public final class ForkCommand {
                 Instant.ofEpochMilli(copy.getSavedMillis()).toString());
     }
 
-    private static Inventory fetchInventory(AdminClient admin, Duration timeout, Predicate<SavedCopy> filter)
+    private static Inventory fetchInventory(
+            AdminClient admin, Duration timeout, boolean includesUnreported, Predicate<SavedCopy> filter)
             throws InterruptedException {
         List<Member> members = new MembershipAdmin(admin, timeout)
                 .fetchView().shardMap().getMembersList().stream()
                         .filter(member -> member.getState() != MemberState.INVITED)
                         .toList();
         Inventory inventory = new Inventory(new LinkedHashMap<>(), new ArrayList<>());
-        for (var result :
-                admin.callMembers(members, address -> fetchCopies(admin, address, timeout, new ArrayList<>()))) {
+        for (var result : admin.callMembers(
+                members, address -> fetchCopies(admin, address, timeout, includesUnreported, new ArrayList<>()))) {
             if (result.value() == null) {
                 inventory.failures().add(String.valueOf(result.failure()));
             } else {
@@ -119,13 +119,14 @@ public final class ForkCommand {
 
     /** Appends the pages that follow {@code copies} to it. */
     private static CompletableFuture<List<SavedCopy>> fetchCopies(
-            AdminClient admin, String address, Duration timeout, List<SavedCopy> copies) {
+            AdminClient admin, String address, Duration timeout, boolean includesUnreported, List<SavedCopy> copies) {
         ListSavedCopiesRequest request = ListSavedCopiesRequest.newBuilder()
                 .setAfterCopyId(copies.isEmpty() ? 0 : copies.getLast().getCopyId())
+                .setIncludesUnreported(includesUnreported)
                 .build();
         return admin.callMethod(address, AdminGrpc.getListSavedCopiesMethod(), request, timeout)
                 .thenCompose(page -> copies.addAll(page.getCopiesList())
-                        ? fetchCopies(admin, address, timeout, copies)
+                        ? fetchCopies(admin, address, timeout, includesUnreported, copies)
                         : CompletableFuture.completedFuture(copies));
     }
 
@@ -159,10 +160,15 @@ public final class ForkCommand {
         @Mixin
         ConnectionOptions connection = new ConnectionOptions();
 
+        @Option(
+                names = "--unreported",
+                description = "Also those that matter only if an erased disk had run from a snapshot of memory.")
+        boolean includesUnreported;
+
         @Override
         public CommandResult runCommand(Terminal terminal) throws Exception {
             try (AdminClient admin = connection.openAdminClient()) {
-                return createResult(fetchInventory(admin, connection.getTimeout(), _ -> true));
+                return createResult(fetchInventory(admin, connection.getTimeout(), includesUnreported, _ -> true));
             }
         }
     }
@@ -196,7 +202,7 @@ public final class ForkCommand {
             long copyId = HexFormat.fromHexDigitsToLong(id);
             try (AdminClient admin = connection.openAdminClient()) {
                 Inventory inventory =
-                        fetchInventory(admin, connection.getTimeout(), copy -> copy.getCopyId() == copyId);
+                        fetchInventory(admin, connection.getTimeout(), true, copy -> copy.getCopyId() == copyId);
                 for (var entry : inventory.copiesByMember().entrySet()) {
                     if (!entry.getValue().isEmpty()) {
                         return exportCopy(
@@ -292,6 +298,7 @@ public final class ForkCommand {
                 Inventory inventory = fetchInventory(
                         admin,
                         connection.getTimeout(),
+                        false,
                         copy -> isForAllGroups || copy.getGroupId().equals(groupId));
                 if (!acceptsDataLoss) {
                     return createResult(inventory)
@@ -301,17 +308,17 @@ public final class ForkCommand {
                                             "CONFIRMATION_REQUIRED",
                                             "These may be the only copies of acknowledged commits. Export them, and then repeat the command with --accept-data-loss"));
                 }
-                Map<String, List<SavedCopy>> copiesByAddress = new HashMap<>();
-                inventory
-                        .copiesByMember()
-                        .forEach((member, copies) -> copiesByAddress.put(member.getAddress(), copies));
+                // A node may have received a replica of a listed copy since it answered.
+                AcknowledgeForksRequest request = createRequest(inventory.copiesByMember().values().stream()
+                        .flatMap(List::stream)
+                        .toList());
                 admin
                         .callMembers(
                                 List.copyOf(inventory.copiesByMember().keySet()),
                                 address -> admin.callMethod(
                                         address,
                                         AdminGrpc.getAcknowledgeForksMethod(),
-                                        createRequest(copiesByAddress.getOrDefault(address, List.of())),
+                                        request,
                                         connection.getTimeout()))
                         .stream()
                         .map(AdminClient.NodeResult::failure)
@@ -324,7 +331,8 @@ public final class ForkCommand {
         private AcknowledgeForksRequest createRequest(List<SavedCopy> copies) {
             return AcknowledgeForksRequest.newBuilder()
                     .setGroupId(groupId)
-                    .addAllCopyIds(copies.stream().map(SavedCopy::getCopyId).toList())
+                    .addAllCopyIds(
+                            copies.stream().map(SavedCopy::getCopyId).distinct().toList())
                     .build();
         }
     }

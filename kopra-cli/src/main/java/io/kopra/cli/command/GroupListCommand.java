@@ -2,6 +2,7 @@ package io.kopra.cli.command;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterators;
 import io.kopra.cli.admin.GroupLister;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
@@ -27,6 +28,11 @@ final class GroupListCommand implements KopraCommand {
     @Option(names = "--prefix", paramLabel = "PREFIX", description = "Only ids that start with this.")
     String prefix = "";
 
+    @Option(
+            names = "--lost-rows",
+            description = "Only groups that recover or force-start has emptied or set back since their last restore.")
+    boolean listsLostRows;
+
     @Option(names = "--limit", paramLabel = "N", description = "Stop after N groups. Default: ${DEFAULT-VALUE}.")
     int maxGroupCount = 100_000;
 
@@ -36,8 +42,10 @@ final class GroupListCommand implements KopraCommand {
         Set<String> groupIds = new TreeSet<>();
         try (AdminClient admin = connection.openAdminClient();
                 KopraClient client = new KopraClient(connection.loadConfig())) {
-            Iterator<String> existingIds =
-                    GroupLister.createLister(admin, connection.getTimeout()).listExistingGroupIds(client, prefix);
+            GroupLister lister = GroupLister.createLister(admin, connection.getTimeout());
+            Iterator<String> existingIds = listsLostRows
+                    ? Iterators.filter(lister.listLostRowsGroupIds(), groupId -> groupId.startsWith(prefix))
+                    : lister.listExistingGroupIds(client, prefix);
             while (groupIds.size() <= maxGroupCount && existingIds.hasNext()) {
                 groupIds.add(existingIds.next());
             }

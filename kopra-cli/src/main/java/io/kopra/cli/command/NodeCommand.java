@@ -581,7 +581,7 @@ public final class NodeCommand {
             return """
                     Nothing was changed. %d of %d shards have lost a majority or current rows, and %d of them every replica. In those shards:
                     - acknowledged commits that only the lost nodes held are lost, and positions can repeat;
-                    - a group whose full replicas are all lost comes back empty;
+                    - a group whose full replicas are all lost comes back empty, and `kopra group list --lost-rows` then names it;
                     - queued messages to or from their groups may be lost or applied twice.
                     %s
                     The survivors are %s. If a node that you have added or used as a replacement is missing, start it and do not go on.

@@ -25,6 +25,16 @@ public record DirectSender(NodeRuntime runtime, int memberId) {
         sendFrame(address, addHandshake(createFrame(shardMap), handshake));
     }
 
+    /** Like {@link #sendHandshake}, for one that may be large. */
+    public void sendBulkHandshake(String address, ShardMap shardMap, Handshake.Builder handshake) {
+        runtime.environment()
+                .network()
+                .sendFrame(
+                        address,
+                        Lane.BULK,
+                        addHandshake(createFrame(shardMap), handshake).build());
+    }
+
     /** Sends {@code handshake} to each member other than {@code ownMemberId} that may be the controller. */
     public void sendToControllers(ShardMap shardMap, int ownMemberId, Handshake.Builder handshake) {
         List<Integer> systemMemberIds = ShardRecords.getSystemShard(shardMap).getMemberIdsList();

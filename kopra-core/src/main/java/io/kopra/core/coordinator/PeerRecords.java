@@ -9,6 +9,7 @@ import io.kopra.core.replica.BatchWriter;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /** The node's durable record, which holds what it must remember of each peer across a restart. */
 public final class PeerRecords {
@@ -156,6 +157,22 @@ public final class PeerRecords {
                 .build();
         isChanged = true;
         saveChanges();
+    }
+
+    /** Saves the record with {@code update}, which must not change its peers. */
+    public void updateRecord(UnaryOperator<NodeRecord.Builder> update) {
+        identity = update.apply(identity.toBuilder()).build();
+        isChanged = true;
+        saveChanges();
+    }
+
+    /** See {@link NodeRecord#getPeerRollbackMillis}. */
+    public long getPeerRollbackMillis() {
+        return identity.getPeerRollbackMillis();
+    }
+
+    public void recordPeerRollback(long wallMillis) {
+        updateRecord(record -> record.setPeerRollbackMillis(wallMillis));
     }
 
     public boolean acceptsLostRows() {

@@ -91,7 +91,7 @@ public final class ForkResolver {
         }
         Conflict conflict = conflicts.findState(replica);
         boolean isRejected = conflict != null && runtime.getNowNanos() < conflict.rejectedUntilNanos;
-        if (!replica.checksForks() || site == groupMessenger.localVoter().getSite()) {
+        if (site == groupMessenger.localVoter().getSite()) {
             return !isRejected;
         }
         if (!(message instanceof ControlMessage(GroupMessage content))) {

@@ -1,7 +1,9 @@
 package io.kopra.core.fork;
 
+import io.kopra.api.proto.SavedCopy;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.HistoryPoints;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.GroupState;
@@ -17,6 +19,8 @@ import io.kopra.core.wire.Committed;
 import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.core.wire.StableNotice;
+import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * Saves the uncommitted entries that another ballot overwrites after this node has restarted or regained a majority. Normally no majority
@@ -25,9 +29,13 @@ import io.kopra.core.wire.StableNotice;
  * <p>It also saves the rows and committed entries that give way to a longer log whose history id at their position is unknown, while
  * a site that may have voted for them is silent or was just rebuilt.
  *
- * <p>A copy is deleted once {@link RollbackSuspects} has verified its shard, and reported if a voter is rebuilt first.
+ * <p>A copy is deleted once {@link RollbackSuspects} has verified its shard. If a voter is rebuilt first, it is reported if a peer has
+ * lately said that its disk was rolled back. Otherwise it is only retained for some days, since an erased disk may have been rolled back too.
  */
 public final class OverwrittenEntries {
+    /** How long after a peer's rollback a new copy is attributed to it. */
+    private static final Duration ROLLBACK_WINDOW = Duration.ofDays(1);
+
     private final NodeRuntime runtime;
     private final LocalVoter localVoter;
     private final Topology topology;
@@ -35,10 +43,18 @@ public final class OverwrittenEntries {
     private final SavedCopies copies;
     private final RollbackSuspects suspects;
 
+    private final LongSupplier peerRollbackMillis;
+
     private long nextReviewNanos;
 
     public OverwrittenEntries(
-            NodeRuntime runtime, LocalVoter localVoter, ReplicaLog replicaLog, ReplicaSaver saver, SavedCopies copies) {
+            NodeRuntime runtime,
+            LocalVoter localVoter,
+            ReplicaLog replicaLog,
+            ReplicaSaver saver,
+            SavedCopies copies,
+            LongSupplier peerRollbackMillis) {
+        this.peerRollbackMillis = peerRollbackMillis;
         this.runtime = runtime;
         this.localVoter = localVoter;
         this.topology = localVoter.topology();
@@ -48,11 +64,23 @@ public final class OverwrittenEntries {
         suspects = new RollbackSuspects(runtime, localVoter);
         replicaLog.setOverwriteListener(this::saveEntries);
         replicaLog.setSkipListener(this::saveBeforeSkip);
+        replicaLog.setRecoveryListener((replica, rowsPosition) -> {
+            if (hasUserData(replica)) {
+                saver.saveGivenUpWrites(replica, rowsPosition);
+            }
+        });
+    }
+
+    /** The system group only repeats the shard maps that the members have saved. */
+    private static boolean hasUserData(Replica replica) {
+        return !ShardRecords.isSystemGroup(replica.getGroupId());
     }
 
     private void saveEntries(Replica replica, long firstPosition) {
         // This process has acknowledged nothing that it has not committed.
-        if (suspects.mayBeForked(replica.getShard()) && !localVoter.isOwnBallot(replica.getAcceptedBallot())) {
+        if (suspects.mayBeForked(replica.getShard())
+                && !localVoter.isOwnBallot(replica.getAcceptedBallot())
+                && hasUserData(replica)) {
             saver.saveTail(replica, firstPosition);
         }
     }
@@ -86,17 +114,15 @@ public final class OverwrittenEntries {
                         : 0;
             case Accepted _, Committed _, ControlMessage _ -> 0;
         };
-        if (unverifiedPosition > replica.getStablePosition() && replica.checksForks()) {
+        if (unverifiedPosition > replica.getStablePosition()) {
             saveIfVoterIsSuspect(replica);
         }
     }
 
     private void saveIfVoterIsSuspect(Replica replica) {
-        // A recovery or a forced start discards entries by design.
-        long generation = ShardRecords.getGeneration(topology.getShardMap().getShards(replica.getShard()));
         if ((suspects.findSuspectSites(replica.getShard()) & ~replica.getState().getAbsentSites()) != 0
-                && replica.getState().getShardGeneration() == generation) {
-            saver.saveInBackground(replica);
+                && hasUserData(replica)) {
+            saver.saveInBackground(replica, SavedCopy.Cause.UNVERIFIED_HISTORY, SavedCopyRecord.Stage.UNCONFIRMED);
         }
     }
 
@@ -112,10 +138,24 @@ public final class OverwrittenEntries {
         for (SavedCopyRecord record : copies.listRecords(SavedCopyRecord.Stage.UNCONFIRMED)) {
             int shard = topology.computeShard(record.getCopy().getGroupId());
             if (suspects.findRebuiltSites(shard) != 0) {
+                // Earlier releases announce no rollback.
+                boolean isRetained = runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7);
+                copies.saveRecord(record.toBuilder()
+                        .setStage(isRetained ? SavedCopyRecord.Stage.RETAINED : SavedCopyRecord.Stage.REPORTED)
+                        .build());
+            } else if (suspects.isVerified(shard)) {
+                copies.deleteCopy(record);
+            }
+        }
+        long wallMillis = runtime.environment().clock().getWallMillis();
+        for (SavedCopyRecord record : copies.listRecords(SavedCopyRecord.Stage.RETAINED)) {
+            long savedMillis = record.getCopy().getSavedMillis();
+            // The rollback may be proved long after the save, and its rebuild may start long after the proof.
+            if (peerRollbackMillis.getAsLong() > savedMillis - ROLLBACK_WINDOW.toMillis()) {
                 copies.saveRecord(record.toBuilder()
                         .setStage(SavedCopyRecord.Stage.REPORTED)
                         .build());
-            } else if (suspects.isVerified(shard)) {
+            } else if (wallMillis - savedMillis >= SavedCopies.RETENTION_AFTER_DELETION.toMillis()) {
                 copies.deleteCopy(record);
             }
         }

@@ -34,6 +34,7 @@ public final class RejectedRows {
     private final ReplicaSaver saver;
     private final SavedCopies copies;
     private final BiConsumer<Call, Consumer<Response>> callSubmitter;
+    private final Consumer<String> pinReleaser;
     private final Map<Long, SavedCopyRecord> rejectionsById = new TreeMap<>();
 
     /** The rejections whose entry is in flight. */
@@ -45,7 +46,9 @@ public final class RejectedRows {
             ReplicaLog replicaLog,
             ReplicaSaver saver,
             SavedCopies copies,
-            BiConsumer<Call, Consumer<Response>> callSubmitter) {
+            BiConsumer<Call, Consumer<Response>> callSubmitter,
+            Consumer<String> pinReleaser) {
+        this.pinReleaser = pinReleaser;
         this.runtime = runtime;
         this.replicas = replicas;
         this.replicaLog = replicaLog;
@@ -68,6 +71,7 @@ public final class RejectedRows {
                 .build();
         rejectionsById.put(rejection.getCopy().getCopyId(), rejection);
         copies.saveRecord(rejection);
+        pinReleaser.accept(replica.getGroupId());
         // An installed state marks the rows as complete. Both records are in one WAL batch, so no restart separates
         // them.
         if (!replica.getState().equals(keptState)) {

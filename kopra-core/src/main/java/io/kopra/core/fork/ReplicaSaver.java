@@ -106,17 +106,16 @@ public final class ReplicaSaver {
     }
 
     /**
-     * Saves the replica as it is now, as an {@code UNCONFIRMED} copy, while the caller discards its data. No vote waits for the
+     * Saves the replica as it is now, while the caller discards its data. No vote waits for the
      * copy, so a crash or a full disk loses an incomplete one.
      */
-    void saveInBackground(Replica replica) {
+    void saveInBackground(Replica replica, SavedCopy.Cause cause, SavedCopyRecord.Stage stage) {
         if (backgroundSaves.size() >= MAX_BACKGROUND_SAVES) {
             return;
         }
-        SavedCopyRecord.Builder record =
-                copies.startCopy(replica, SavedCopy.Cause.UNVERIFIED_HISTORY, replica.getLastPosition());
+        SavedCopyRecord.Builder record = copies.startCopy(replica, cause, replica.getLastPosition());
         backgroundSaves.add(new Save(replica, record, isComplete -> {
-            finishCopy(record, isComplete, SavedCopyRecord.Stage.UNCONFIRMED);
+            finishCopy(record, isComplete, stage);
             backgroundSaves.remove();
             if (!backgroundSaves.isEmpty()) {
                 batches.runAfterWrite(backgroundSaves.element()::saveNextPage);
@@ -220,9 +219,24 @@ public final class ReplicaSaver {
 
     /** Saves the tail from {@code firstPosition} on in the open batch, as an {@code UNCONFIRMED} copy. */
     void saveTail(Replica replica, long firstPosition) {
-        SavedCopyRecord.Builder record = copies.startCopy(
-                        replica, SavedCopy.Cause.OVERWRITTEN_ENTRIES, replica.getLastPosition())
-                .setStage(SavedCopyRecord.Stage.UNCONFIRMED);
+        saveHeapEntries(replica, firstPosition, SavedCopy.Cause.OVERWRITTEN_ENTRIES, SavedCopyRecord.Stage.UNCONFIRMED);
+    }
+
+    /** Saves what the replica holds after {@code rowsPosition}, from whose rows its group has gone on. */
+    void saveGivenUpWrites(Replica replica, long rowsPosition) {
+        long firstPosition = Math.max(rowsPosition, replica.getStablePosition()) + 1;
+        if ((replica.hasRows() && replica.getCommitPosition() > rowsPosition)
+                || firstPosition < replica.getFirstHeapPosition()) {
+            saveInBackground(replica, SavedCopy.Cause.LOST_ROWS, SavedCopyRecord.Stage.REPORTED);
+        } else if (firstPosition <= replica.getLastPosition()) {
+            saveHeapEntries(replica, firstPosition, SavedCopy.Cause.LOST_ROWS, SavedCopyRecord.Stage.REPORTED);
+        }
+    }
+
+    private void saveHeapEntries(
+            Replica replica, long firstPosition, SavedCopy.Cause cause, SavedCopyRecord.Stage stage) {
+        SavedCopyRecord.Builder record =
+                copies.startCopy(replica, cause, replica.getLastPosition()).setStage(stage);
         ArrayDeque<Entry> entries = new ArrayDeque<>(replica.copyEntriesFrom(firstPosition));
         while (!entries.isEmpty()) {
             long position = replica.getLastPosition() + 1 - entries.size();

@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ListSavedCopiesRequest;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ReadSavedCopyRequest;
@@ -29,12 +30,17 @@ import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.RowSpace;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SavedCopies {
     /** With the daily compaction, a deleted group's pages are gone within the 7 days that docs/storage.md promises. */
-    private static final Duration RETENTION_AFTER_DELETION = Duration.ofDays(5);
+    static final Duration RETENTION_AFTER_DELETION = Duration.ofDays(5);
 
     private static final int MAX_LISTED_COPIES = 1000;
     private static final int MAX_STATUS_COPIES = 16;
@@ -57,7 +63,12 @@ public final class SavedCopies {
     /** By copy id. */
     private final NavigableMap<Long, SavedCopyRecord> reportedRecords = new TreeMap<>();
 
-    private final Map<Long, SavedCopyRecord> unreportedRecords = new TreeMap<>();
+    private final NavigableMap<Long, SavedCopyRecord> unreportedRecords = new TreeMap<>();
+    private final Set<Long> unreplicatedIds = new LinkedHashSet<>();
+
+    /** Of the reported copies that have all rows. */
+    private final Map<Long, Long> copyIdsByHistoryId = new HashMap<>();
+
     private long lastCheckedCopyId;
 
     public SavedCopies(NodeRuntime runtime, LocalVoter localVoter, BatchWriter batches, ReplicaCache replicas) {
@@ -118,7 +129,51 @@ public final class SavedCopies {
     private void cacheRecord(SavedCopyRecord record) {
         long copyId = record.getCopy().getCopyId();
         unreportedRecords.remove(copyId);
+        if (record.getStage() == SavedCopyRecord.Stage.REPORTED
+                && record.getCopy().getHasAllRows()) {
+            copyIdsByHistoryId.put(record.getCopy().getHistoryId(), copyId);
+        }
+        if (record.getStage() == SavedCopyRecord.Stage.REPORTED
+                && record.getCopy().getPageCount() > 0
+                && !record.getIsReplicated()) {
+            unreplicatedIds.add(copyId);
+        } else {
+            unreplicatedIds.remove(copyId);
+        }
         (record.getStage() == SavedCopyRecord.Stage.REPORTED ? reportedRecords : unreportedRecords).put(copyId, record);
+    }
+
+    /** Returns the record of the copy in any stage, or null. */
+    @Nullable
+    SavedCopyRecord findRecord(long copyId) {
+        return reportedRecords.containsKey(copyId) ? reportedRecords.get(copyId) : unreportedRecords.get(copyId);
+    }
+
+    /** Returns whether a reported copy has all rows of the state at which {@code copy} ends. */
+    boolean hasRowsOf(SavedCopy copy) {
+        SavedCopy own = reportedRecords
+                .getOrDefault(
+                        copyIdsByHistoryId.getOrDefault(copy.getHistoryId(), 0L), SavedCopyRecord.getDefaultInstance())
+                .getCopy();
+        return own.getPageCount() > 0 && own.getGroupId().equals(copy.getGroupId());
+    }
+
+    /** Returns the reported copies that have content, and that no other member has had, in a view. */
+    Set<Long> getUnreplicatedIds() {
+        return unreplicatedIds;
+    }
+
+    /** Called before the disk is discarded, after which no copy on it counts as a replica. */
+    public void requireReplication() {
+        reportedRecords.values().stream()
+                .filter(SavedCopyRecord::getIsReplicated)
+                .toList()
+                .forEach(record ->
+                        cacheRecord(record.toBuilder().clearIsReplicated().build()));
+    }
+
+    public boolean hasReportedCopies() {
+        return !reportedRecords.isEmpty();
     }
 
     /** {@code stage} is not {@code REPORTED}. */
@@ -133,6 +188,9 @@ public final class SavedCopies {
         batches.saveMetadata(createRecordKey(record), null);
         reportedRecords.remove(record.getCopy().getCopyId());
         unreportedRecords.remove(record.getCopy().getCopyId());
+        unreplicatedIds.remove(record.getCopy().getCopyId());
+        copyIdsByHistoryId.remove(
+                record.getCopy().getHistoryId(), record.getCopy().getCopyId());
     }
 
     private void deletePages(SavedCopy copy) {
@@ -141,54 +199,82 @@ public final class SavedCopies {
         }
     }
 
-    /** Deletes the reported copies among {@code copyIds}. */
+    /** Deletes the reported and the retained copies among {@code copyIds}. */
     public void deleteCopies(List<Long> copyIds) {
         copyIds.stream()
-                .map(reportedRecords::get)
+                .map(this::findRecord)
                 .filter(Objects::nonNull)
+                .filter(SavedCopies::isListed)
                 .toList()
                 .forEach(this::deleteCopy);
     }
 
+    private static boolean isListed(SavedCopyRecord record) {
+        return record.getStage() == SavedCopyRecord.Stage.REPORTED
+                || record.getStage() == SavedCopyRecord.Stage.RETAINED;
+    }
+
+    /** Called at the start of an erasure. */
+    public void deleteRetainedCopies() {
+        listRecords(SavedCopyRecord.Stage.RETAINED).forEach(this::deleteCopy);
+    }
+
     public void fillStatus(NodeStatus.Builder status) {
-        status.setSavedCopyCount(reportedRecords.size()).addAllSavedCopies(listCopies(0, MAX_STATUS_COPIES));
+        status.setSavedCopyCount(reportedRecords.size())
+                .addAllSavedCopies(
+                        streamCopies(reportedRecords, 0, MAX_STATUS_COPIES).toList());
     }
 
-    /** Returns the next reported copies, by ascending id. */
-    public List<SavedCopy> listCopies(long afterCopyId) {
-        return listCopies(afterCopyId, MAX_LISTED_COPIES);
-    }
-
-    private List<SavedCopy> listCopies(long afterCopyId, int limit) {
-        return Streams.stream(
-                        reportedRecords.tailMap(afterCopyId, false).values().iterator())
-                .limit(limit)
-                .map(SavedCopyRecord::getCopy)
+    /** Returns the next copies, by ascending id. */
+    public List<SavedCopy> listCopies(ListSavedCopiesRequest request) {
+        return Stream.concat(
+                        streamCopies(reportedRecords, request.getAfterCopyId(), MAX_LISTED_COPIES),
+                        streamCopies(
+                                unreportedRecords,
+                                request.getAfterCopyId(),
+                                request.getIncludesUnreported() ? MAX_LISTED_COPIES : 0))
+                .sorted(Comparator.comparingLong(SavedCopy::getCopyId))
+                .limit(MAX_LISTED_COPIES)
                 .toList();
+    }
+
+    private static Stream<SavedCopy> streamCopies(
+            NavigableMap<Long, SavedCopyRecord> records, long afterCopyId, int limit) {
+        return Streams.stream(records.tailMap(afterCopyId, false).values().iterator())
+                .filter(SavedCopies::isListed)
+                .limit(limit)
+                .map(SavedCopyRecord::getCopy);
     }
 
     /** Throws {@link KopraException} if this node has no such page. */
     public void readPage(ReadSavedCopyRequest request, Consumer<ReadSavedCopyResponse> onPage) {
-        SavedCopy copy = reportedRecords
-                .getOrDefault(request.getCopyId(), SavedCopyRecord.getDefaultInstance())
-                .getCopy();
-        if (Integer.compareUnsigned(request.getPageIndex(), copy.getPageCount()) >= 0) {
+        SavedCopyRecord record = findRecord(request.getCopyId());
+        if (record == null
+                || !isListed(record)
+                || Integer.compareUnsigned(
+                                request.getPageIndex(), record.getCopy().getPageCount())
+                        >= 0) {
             throw new KopraException(
                     ErrorCode.INVALID_REQUEST,
                     "The node has no page %s of saved copy %016x"
                             .formatted(Integer.toUnsignedString(request.getPageIndex()), request.getCopyId()));
         }
-        ByteString key = createPageKey(request.getCopyId(), request.getPageIndex());
-        batches.runAfterWrite(() ->
-                runtime.queryStore(snapshot -> decodePage(snapshot.getValue(Table.METADATA, key)), onPage));
+        queryPage(request.getCopyId(), request.getPageIndex(), SavedCopies::decodePage, onPage);
     }
 
-    private static ReadSavedCopyResponse decodePage(@Nullable ByteString encodedPage) {
-        ReadSavedCopyResponse.Builder response = ReadSavedCopyResponse.newBuilder();
-        if (encodedPage == null) {
-            return response.setIsDeleted(true).build();
-        }
-        SavedPage page = StoredMessages.parseMessage(SavedPage.parser(), encodedPage);
+    /** Runs {@code convertPage} on a worker. The page has no entries if it was deleted. */
+    <T> void queryPage(long copyId, int pageIndex, Function<SavedPage, T> convertPage, Consumer<T> onResult) {
+        ByteString key = createPageKey(copyId, pageIndex);
+        batches.runAfterWrite(() -> runtime.queryStore(
+                snapshot -> convertPage.apply(StoredMessages.parseMessage(
+                        SavedPage.parser(),
+                        Objects.requireNonNullElse(snapshot.getValue(Table.METADATA, key), ByteString.EMPTY))),
+                onResult));
+    }
+
+    private static ReadSavedCopyResponse decodePage(SavedPage page) {
+        ReadSavedCopyResponse.Builder response =
+                ReadSavedCopyResponse.newBuilder().setIsDeleted(page.getEntriesCount() == 0);
         long logPosition = page.getFirstPosition();
         for (Entry entry : page.getEntriesList()) {
             SavedWrite.Builder write = response.addWritesBuilder()

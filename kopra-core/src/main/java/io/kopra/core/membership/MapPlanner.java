@@ -157,8 +157,13 @@ final class MapPlanner {
                         member.toBuilder()
                                 .setAdmissionToken(request.getToken())
                                 .setState(isRetiring ? member.getState() : MemberState.ACTIVE));
-                // The command that has invited a member names its siblings itself.
-                if (!isRetiring && member.getState() != MemberState.INVITED) {
+                // `add` and `replace` name the siblings themselves. Only a member that was declared lost is invited
+                // with shards.
+                if (!isRetiring
+                        && (member.getState() != MemberState.INVITED
+                                || shardMap.getShardsList().stream()
+                                        .anyMatch(shard ->
+                                                shard.getMemberIds(member.getSite()) == member.getMemberId()))) {
                     inviteSiblings(member, request.getSiblingAddressesList());
                 }
             }

@@ -24,6 +24,7 @@ import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.MapTransitions;
+import io.kopra.core.model.ProvisionalMaps;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.MapNotice;
@@ -71,6 +72,12 @@ final class MapStore {
         }
         submitRequest(createRead(), false, onFinished, response -> {
             ShardMap stored = parseMap(response.getResults(0).getValue(), getShardMap());
+            if (topology.hasForcedSystemVoter()
+                    && stored.getVersion() > getShardMap().getVersion()
+                    && stored.getBranchId() == getShardMap().getBranchId()) {
+                branchStoredMap(stored, response, onFinished);
+                return;
+            }
             publishMap(stored);
             if (getShardMap().getVersion() < stored.getVersion()) {
                 // This node was not able to adopt it, and a change to its own map would fork the versions.
@@ -99,6 +106,18 @@ final class MapStore {
                                             "Another change to the shard map may have replaced this one"));
                 });
             }
+        });
+    }
+
+    /** A forced voter may have committed {@code stored} from a tail, although its lost vote has given that version to another map. */
+    private void branchStoredMap(ShardMap stored, Response base, Consumer<@Nullable RequestError> onFinished) {
+        long version = ProvisionalMaps.computeUnusedVersion(
+                stored, runtime.environment().clock().getWallMillis());
+        ShardMap branch = MapBranches.startBranch(getShardMap(), ProvisionalMaps.assignVersion(stored, version));
+        submitRequest(createCommit(branch, base), true, onFinished, _ -> {
+            publishMap(branch);
+            onFinished.accept(KopraException.createError(
+                    ErrorCode.UNAVAILABLE, "An earlier change to the shard map was committed first"));
         });
     }
 

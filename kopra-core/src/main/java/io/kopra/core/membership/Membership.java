@@ -25,6 +25,7 @@ import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.CopyReply;
+import io.kopra.core.proto.CopyRequest;
 import io.kopra.core.proto.EpochRequest;
 import io.kopra.core.proto.FallbackState;
 import io.kopra.core.proto.Frame;
@@ -157,6 +158,16 @@ public final class Membership {
     public void startVoting() {
         resync = null;
         copier.reviewJoins();
+    }
+
+    /** See {@link ShardCleaner#hasUncheckedShards}. */
+    public boolean hasUncheckedShards() {
+        return cleaner.hasUncheckedShards();
+    }
+
+    /** See {@link CopySource#readHeaders}. */
+    public void readHeaders(CopyRequest request, Consumer<CopyReply.Builder> onReply) {
+        source.readHeaders(request, onReply);
     }
 
     public FallbackState getFallbackState() {

@@ -5,11 +5,13 @@ import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.HistoryPoint;
+import io.kopra.core.proto.LastRecovery;
 import java.util.Comparator;
+import java.util.List;
 
 /**
  * Decides whether two states of a group cannot be from one log (journal/fork-handling.md). It never reports a conflict within
- * one log. It misses one only across a gap of positions in which both sides have recorded the same outages.
+ * one log. It misses one only across a gap of positions in which both sides have recorded the same outages and generations.
  */
 public final class HistoryPoints {
     /**
@@ -20,6 +22,11 @@ public final class HistoryPoints {
             .thenComparingLong(HistoryPoint::getPosition)
             .thenComparingInt(HistoryPoint::getAbsentSites)
             .thenComparingLong(HistoryPoint::getHistoryId);
+
+    private static final int MAX_GENERATION_STARTS = 4;
+
+    /** The low bits of an element of {@code generation_starts}, which are from the generation. */
+    private static final int GENERATION_BITS = 24;
 
     private HistoryPoints() {}
 
@@ -41,12 +48,50 @@ public final class HistoryPoints {
     }
 
     /**
+     * Returns {@code state} for the group's first entry in {@code generation}. A log with commits that the generation has lost then
+     * conflicts with the later states, however long both logs are.
+     */
+    public static GroupState recordGenerationStart(GroupState state, long position, long generation) {
+        List<Long> starts = state.getGenerationStartsList();
+        return state.toBuilder()
+                .clearGenerationStarts()
+                .addAllGenerationStarts(
+                        starts.subList(Math.max(0, starts.size() + 1 - MAX_GENERATION_STARTS), starts.size()))
+                .addGenerationStarts(position << GENERATION_BITS | generation >>> (Long.SIZE - GENERATION_BITS))
+                .build();
+    }
+
+    /** Returns {@code state} with the record that {@code position} has the rows of {@code rowsPosition}, or none if that is 0. */
+    public static GroupState recordRecovery(GroupState state, long position, long rowsPosition) {
+        return state.toBuilder()
+                .setLastRecovery(LastRecovery.newBuilder()
+                        .setPosition(position)
+                        .setRowsPosition(rowsPosition)
+                        .setResetToken(state.getResetToken()))
+                .build();
+    }
+
+    /** Returns whether {@code state} follows a recovery that {@code other} does not. */
+    public static boolean hasLaterRecovery(GroupState state, GroupState other) {
+        return state.getLastRecovery().getPosition() > other.getLastRecovery().getPosition();
+    }
+
+    /** Returns whether a recovery has emptied the group or set it back, and no restore or deletion has followed. */
+    public static boolean hasLostRows(GroupState state) {
+        return state.hasLastRecovery() && state.getLastRecovery().getResetToken() == state.getResetToken();
+    }
+
+    /**
      * Returns the state with which a recovery installs older rows at {@code position}. Other members have decided by the placement of
      * {@code lostState} whether they hold rows, and would take other outages than its own for a fork.
      */
     public static GroupState createRecoveredState(
             long rowsPosition, GroupState rowsState, long position, GroupState lostState) {
-        return rowsState.toBuilder()
+        // A node that decides before cluster version 3 records no recovery.
+        GroupState recovered = lostState.getLastRecovery().getPosition() == position
+                ? recordRecovery(rowsState, position, rowsPosition)
+                : rowsState;
+        return recovered.toBuilder()
                 .setHistoryId(
                         HistoryChain.computeRecoveredId(HistoryChain.getHistoryId(rowsPosition, rowsState), position))
                 .setPlacement(lostState.getPlacement())
@@ -54,6 +99,8 @@ public final class HistoryPoints {
                 .clearOutagePositions()
                 .addAllOutagePositions(lostState.getOutagePositionsList())
                 .setOutageBaseId(lostState.getOutageBaseId())
+                .clearGenerationStarts()
+                .addAllGenerationStarts(lostState.getGenerationStartsList())
                 .build();
     }
 
@@ -83,7 +130,8 @@ public final class HistoryPoints {
                 .setHistoryId(HistoryChain.getHistoryId(position, state))
                 .setAbsentSites(state.getAbsentSites())
                 .addAllOutagePositions(state.getOutagePositionsList())
-                .setOutageBaseId(state.getOutageBaseId());
+                .setOutageBaseId(state.getOutageBaseId())
+                .addAllGenerationStarts(state.getGenerationStartsList());
     }
 
     public static boolean areInConflict(HistoryPoint left, HistoryPoint right) {
@@ -98,6 +146,9 @@ public final class HistoryPoints {
         if (earlier.getPosition() == later.getPosition() && later.getHistoryId() != HistoryIds.NONE) {
             return earlier.getHistoryId() != later.getHistoryId();
         }
+        if (excludesGeneration(later, earlier)) {
+            return true;
+        }
         int siteCount = Math.max(earlier.getOutagePositionsCount(), later.getOutagePositionsCount());
         long latestOutagePosition = 0;
         for (int site = 0; site < siteCount; site++) {
@@ -111,6 +162,19 @@ public final class HistoryPoints {
         return latestOutagePosition == earlier.getPosition() + 1
                 && later.getOutageBaseId() != earlier.getOutageBaseId()
                 && later.getOutageBaseId() != (int) earlier.getHistoryId();
+    }
+
+    /** In one log, the last generation that {@code later} has started by the position of {@code earlier} is also the last there. */
+    private static boolean excludesGeneration(HistoryPoint later, HistoryPoint earlier) {
+        long earlierStart = earlier.getGenerationStartsCount() == 0
+                ? 0
+                : earlier.getGenerationStarts(earlier.getGenerationStartsCount() - 1);
+        for (int index = later.getGenerationStartsCount() - 1; index >= 0; index--) {
+            if (later.getGenerationStarts(index) >>> GENERATION_BITS <= earlier.getPosition()) {
+                return later.getGenerationStarts(index) != earlierStart;
+            }
+        }
+        return earlierStart != 0 && later.getGenerationStartsCount() < MAX_GENERATION_STARTS;
     }
 
     private static long getOutagePosition(HistoryPoint point, int site) {

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * starts a branch if its parent may have a lost successor, and the branch's id is the hash of that map.
  */
 public final class MapBranches {
-    /** The size of {@code earlier_branches}. Every map before the oldest of those counts as an ancestor. */
+    /** The size of {@code earlier_branches}. No map before the oldest of those is known to be an ancestor, so it conflicts. */
     static final int MAX_EARLIER_BRANCHES = 256;
 
     private MapBranches() {}
@@ -117,8 +117,7 @@ public final class MapBranches {
                 return version <= branch.getLastVersion();
             }
         }
-        return shardMap.getEarlierBranchesCount() == MAX_EARLIER_BRANCHES
-                && version < shardMap.getEarlierBranches(0).getLastVersion();
+        return false;
     }
 
     /** Returns whether {@code next} takes a shard from the member, which has voted there in a generation of another branch. */

@@ -13,6 +13,7 @@ import io.kopra.core.environment.Table;
 import io.kopra.core.membership.copy.HeaderCheckpoints;
 import io.kopra.core.model.GroupExistence;
 import io.kopra.core.model.HistoryChain;
+import io.kopra.core.model.HistoryPoints;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupState;
@@ -104,6 +105,7 @@ record GroupListing(NodeRuntime runtime, Topology topology, ReplicaCache replica
                     || request.getOnlyWithBeforeImages()
                     || request.hasShards();
             if (isCandidate
+                    && (!request.getOnlyWithLostRows() || (HistoryPoints.hasLostRows(state) && !state.getIsDeleted()))
                     && (matchesFilters(request, state) || (hasUndecidedEntries && request.getIncludesUndecided()))) {
                 page.addGroupsBuilder()
                         .setGroupId(StoreKeys.parseGroupId(key))

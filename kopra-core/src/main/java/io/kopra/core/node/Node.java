@@ -24,7 +24,9 @@ import io.kopra.core.environment.Network;
 import io.kopra.core.erasure.ErasureBarrier;
 import io.kopra.core.fork.SavedCopies;
 import io.kopra.core.membership.BranchMonitor;
+import io.kopra.core.membership.copy.DiskDiscard;
 import io.kopra.core.membership.startup.JoinRequester;
+import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.membership.startup.StartupCheck;
 import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.MapConflicts;
@@ -37,6 +39,7 @@ import io.kopra.core.model.UnsupportedVersionException;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.proto.PendingDiscard;
 import io.kopra.core.read.ConnectionPins;
 import io.kopra.core.read.SimpleRead;
 import io.kopra.core.replica.BatchWriter;
@@ -74,6 +77,9 @@ public final class Node implements CallHandler {
 
     private @Nullable RunningNode running;
 
+    /** Present once the member has ended. The node then counts as empty. */
+    private @Nullable DiskDiscard diskDiscard;
+
     /** Creates a node that runs {@code procedures} whatever is deployed. */
     public Node(NodeSettings settings, Environment environment, Map<String, Procedure> procedures) {
         this(settings, environment, _ -> procedures);
@@ -109,7 +115,11 @@ public final class Node implements CallHandler {
                     .raiseVersion(
                             Math.max(environment.storage().getClusterVersion(), ClusterVersions.getVersion(shardMap)),
                             "The data");
-            startCheck(nodeRecord, shardMap, false);
+            if (nodeRecord.hasPendingDiscard()) {
+                discardDisk(nodeRecord, nodeRecord.getPendingDiscard());
+            } else {
+                startCheck(nodeRecord, shardMap, false);
+            }
         }
     }
 
@@ -120,7 +130,7 @@ public final class Node implements CallHandler {
      */
     public void initializeNode(ShardMap shardMap, Runnable onDurable) {
         String nodeName = runtime.settings().nodeName();
-        ShardMap current = getShardMap();
+        ShardMap current = diskDiscard == null ? getShardMap() : diskDiscard.getShardMap();
         if (current != null) {
             throw new IllegalStateException(
                     "Node %s already belongs to cluster %s".formatted(nodeName, current.getClusterId()));
@@ -151,7 +161,24 @@ public final class Node implements CallHandler {
 
     private void startCheck(NodeRecord nodeRecord, ShardMap shardMap, boolean isNewMember) {
         startupCheck = new StartupCheck(
-                runtime, nodeRecord, shardMap, Objects.requireNonNull(recovered), isNewMember, this::startIncarnation);
+                runtime,
+                nodeRecord,
+                shardMap,
+                Objects.requireNonNull(recovered),
+                isNewMember,
+                this::startIncarnation,
+                discard -> runtime.timers().scheduleAfter(0, () -> discardDisk(nodeRecord, discard)));
+    }
+
+    private void discardDisk(NodeRecord nodeRecord, PendingDiscard discard) {
+        runtime.clusterVersion().raiseVersion(ClusterVersions.getVersion(discard.getShardMap()), "The cluster");
+        // A member that has never run has no replicas.
+        if (nodeRecord.getIncarnation() == 0 || !Runs.comparesBeforeDiscard(runtime)) {
+            Runs.discardData(runtime, discard);
+            return;
+        }
+        startupCheck = null;
+        diskDiscard = new DiskDiscard(runtime, batches, Objects.requireNonNull(recovered), discard, joinRequester);
     }
 
     /** Makes the next incarnation durable, and only then takes part in the protocol. */
@@ -184,6 +211,8 @@ public final class Node implements CallHandler {
             }
         } else if (startupCheck != null) {
             startupCheck.receiveFrame(frame);
+        } else if (diskDiscard != null) {
+            diskDiscard.receiveFrame(frame);
         } else {
             joinRequester.receiveFrame(frame);
         }
@@ -200,7 +229,7 @@ public final class Node implements CallHandler {
             return true;
         }
         SupportedVersions supported = runtime.settings().supportedVersions();
-        ShardMap shardMap = getShardMap();
+        ShardMap shardMap = diskDiscard == null ? getShardMap() : diskDiscard.getShardMap();
         if (shardMap == null) {
             supported.requireVersion(version, "The cluster");
         } else if (!frame.getClusterId().equals(shardMap.getClusterId())) {
@@ -284,6 +313,8 @@ public final class Node implements CallHandler {
                 startupCheck.stopQueries();
                 startupCheck = null;
             }
+        } else if (diskDiscard != null) {
+            dueNanos = diskDiscard.finishIteration();
         } else if (batches.getDueNanos() != Long.MAX_VALUE) {
             batches.submitBatch(0);
         }
@@ -306,7 +337,7 @@ public final class Node implements CallHandler {
             return running.getRoles().takeovers.getRedirect();
         }
         ShardMap diskShardMap = Objects.requireNonNull(recovered).shardMap();
-        return diskShardMap == null
+        return diskShardMap == null || diskDiscard != null
                 ? Redirect.getDefaultInstance()
                 : Redirect.newBuilder().setIsStarting(true).build();
     }
@@ -372,7 +403,7 @@ public final class Node implements CallHandler {
             status.setMemberId(startupCheck.getMemberId())
                     .setWaitingReason(running == null ? startupCheck.describeWait() : running.describeWait());
         } else {
-            status.setWaitingReason(joinRequester.describeWait());
+            status.setWaitingReason(diskDiscard == null ? joinRequester.describeWait() : diskDiscard.describeWait());
         }
         return status.build();
     }

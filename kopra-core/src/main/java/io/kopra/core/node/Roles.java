@@ -283,7 +283,8 @@ final class Roles {
         valueIndexer = new ValueIndexer(runtime, localVoter, replicas, this::submitCall);
         savedCopies = new SavedCopies(runtime, localVoter, batches, replicas);
         saver = new ReplicaSaver(runtime, localVoter, batches, replicas, savedCopies);
-        rejectedRows = new RejectedRows(runtime, replicas, replicaLog, saver, savedCopies, this::submitCall);
+        rejectedRows = new RejectedRows(
+                runtime, replicas, replicaLog, saver, savedCopies, this::submitCall, this::releaseGroupPins);
         scrubber = new Scrubber(
                 runtime,
                 topology,
@@ -296,7 +297,8 @@ final class Roles {
                 new ChecksumResponder(runtime, groupMessenger, replicas, replicaLog, learner, rejectedRows),
                 new UploadCollector(runtime, localVoter, replicas, valueIndexer, this::submitCall));
         forkResolver = new ForkResolver(runtime, groupMessenger, replicaLog, learner, saver, scrubber::recordFork);
-        overwrittenEntries = new OverwrittenEntries(runtime, localVoter, replicaLog, saver, savedCopies);
+        overwrittenEntries = new OverwrittenEntries(
+                runtime, localVoter, replicaLog, saver, savedCopies, peerRecords::getPeerRollbackMillis);
         erasureBarrier = new ErasureBarrier(runtime, groupMessenger, replicas, retention, savedCopies);
         erasureResponder = new ErasureResponder(runtime, groupMessenger, batches, learner, retention);
         erasureSweeper = new ErasureSweeper(runtime, replicas, this::submitCall);
@@ -508,6 +510,10 @@ final class Roles {
     }
 
     /** Runs the periodic work. It visits only the groups that have work in progress. */
+    private void releaseGroupPins(String groupId) {
+        reads.releaseGroupPins(groupId);
+    }
+
     void runTick() {
         boolean hasSentHeartbeats = detector.runTick();
         changeLog.persistOverdueAccepts();

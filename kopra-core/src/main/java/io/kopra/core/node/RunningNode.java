@@ -6,6 +6,7 @@ import io.kopra.api.proto.PrepareErasureRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.clock.ClusterClocks;
+import io.kopra.core.cluster.DirectSender;
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.MessageSender;
 import io.kopra.core.cluster.Messenger;
@@ -14,7 +15,9 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.Network;
+import io.kopra.core.environment.RestartException;
 import io.kopra.core.erasure.ValueIndexBarrier;
+import io.kopra.core.fork.SavedCopyTransfers;
 import io.kopra.core.membership.Membership;
 import io.kopra.core.membership.copy.HeaderCheckpoints;
 import io.kopra.core.membership.copy.Resync;
@@ -31,6 +34,7 @@ import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.proto.PendingDiscard;
 import io.kopra.core.proto.ProgressQuery;
 import io.kopra.core.proto.Route;
 import io.kopra.core.replica.BatchWriter;
@@ -52,6 +56,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +80,11 @@ final class RunningNode implements Membership.Host {
     private final NodeRecord nodeRecord;
     private final long runId;
     private final Set<Integer> abandonedIds;
+
+    private final SavedCopyTransfers copyTransfers;
+
+    /** The node is about to restart, and treats every further frame and map as delayed until then. */
+    private boolean isRestarting;
 
     /** Null once the disk is verified. Until then this node exchanges only handshakes, heartbeats and copies. */
     private @Nullable Resync resync;
@@ -161,7 +171,10 @@ final class RunningNode implements Membership.Host {
                 peerRecords,
                 check,
                 membership::handleRestart,
+                this::handleProvenLoss,
                 membership::getFallbackState);
+        copyTransfers = new SavedCopyTransfers(
+                runtime, batches, roles.savedCopies, topology::getShardMap, nodeRecord.getMemberId());
         generationRequester = new GenerationRequester(
                 topology, messenger, batches, peerRecords, runId, check, membership::handleGenerationRequest);
         topology.getGenerationGate()
@@ -221,6 +234,7 @@ final class RunningNode implements Membership.Host {
     private void runTick() {
         if (topology.isDiskVerified()) {
             roles.runTick();
+            copyTransfers.runTick();
         } else {
             detector.runTick();
             roles.changeLog.persistOverdueAccepts();
@@ -350,7 +364,7 @@ final class RunningNode implements Membership.Host {
     }
 
     void receiveFrame(Frame frame) {
-        if (!frame.getClusterId().equals(getShardMap().getClusterId())) {
+        if (isRestarting || !frame.getClusterId().equals(getShardMap().getClusterId())) {
             return;
         }
         if (frame.getRoute() == Route.TO_RELAY) {
@@ -374,12 +388,13 @@ final class RunningNode implements Membership.Host {
             messenger.exchangeShardMaps(frame);
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {
-            if (message.hasHandshake()) {
+            if (message.hasHandshake() && !isRestarting) {
                 receiveHandshake(frame, message.getHandshake());
             }
         }
         Member sender = topology.findMember(frame.getSenderMemberId());
         if (sender == null
+                || isRestarting
                 || frame.getReceiverMemberId() != topology.getMemberId()
                 || !AttachedMaps.isFromAncestor(frame, getShardMap())) {
             return;
@@ -428,6 +443,9 @@ final class RunningNode implements Membership.Host {
             generationRequester.recordEmptyMember(handshake.getProgressQuery().getMemberId());
         }
         ProgressQuery query = handshake.getProgressQuery();
+        if (query.getIsRolledBack() && topology.findMember(query.getMemberId()) != null) {
+            peerRecords.recordPeerRollback(runtime.environment().clock().getWallMillis());
+        }
         if (query.getDiscardsRecord() && rollbackGuard.mayDiscardRecord(frame, query)) {
             discardPeerState(List.of(query.getMemberId()));
         }
@@ -436,6 +454,18 @@ final class RunningNode implements Membership.Host {
             membership.handleAdmissionRequest(handshake.getAdmissionRequest());
         } else if (handshake.hasEpochRequest()) {
             membership.handleEpochRequest(handshake.getEpochRequest());
+        } else if (handshake.hasHeaderRequest()) {
+            DirectSender sender = new DirectSender(runtime, topology.getMemberId());
+            membership.readHeaders(
+                    handshake.getHeaderRequest(),
+                    reply -> sender.sendBulkHandshake(
+                            frame.getSenderAddress(),
+                            getShardMap(),
+                            Handshake.newBuilder().setHeaderReply(reply)));
+        } else if (handshake.hasSavedCopyPart() || handshake.hasSavedCopyReceipt()) {
+            if (topology.isDiskVerified()) {
+                copyTransfers.handleHandshake(frame, handshake);
+            }
         } else {
             rollbackGuard.handleHandshake(frame, handshake);
         }
@@ -532,10 +562,21 @@ final class RunningNode implements Membership.Host {
     /** Switches to a newer map. Messages made under the old one leave first, with its version. */
     @Override
     public void adoptShardMap(ShardMap shardMap) {
+        if (isRestarting) {
+            return;
+        }
         raiseClusterVersion(ClusterVersions.getVersion(shardMap));
         String loss = Runs.findLossInMap(nodeRecord, getShardMap(), shardMap, membership.getCopiedJoinEpochs());
         if (loss != null) {
-            Runs.reportLossInMap(runtime, nodeRecord, getShardMap(), shardMap, loss);
+            PendingDiscard discard = Runs.createDiscard(runtime, nodeRecord, getShardMap(), shardMap, loss);
+            boolean isDrained = discard.getIsRedundant()
+                    && !membership.hasUncheckedShards()
+                    && !roles.savedCopies.hasReportedCopies();
+            if (isDrained || !Runs.comparesBeforeDiscard(runtime)) {
+                Runs.discardData(runtime, discard);
+            } else {
+                restartNode(loss, record -> record.setPendingDiscard(discard));
+            }
             return;
         }
         runLocalWork();
@@ -551,6 +592,23 @@ final class RunningNode implements Membership.Host {
         clocks.removeFormerMembers();
         membership.handleNewMap(previousPeers);
         generationRequester.advanceRequest();
+    }
+
+    /** The next start-up check keeps the data until the other voters can rebuild it, or an operator decides. */
+    private void handleProvenLoss(String loss) {
+        if (Runs.comparesBeforeDiscard(runtime)) {
+            restartNode(loss, record -> record.setProvenLoss(loss));
+        } else {
+            runtime.environment().dataLossHandler().accept(loss);
+        }
+    }
+
+    private void restartNode(String reason, UnaryOperator<NodeRecord.Builder> updateRecord) {
+        isRestarting = true;
+        peerRecords.updateRecord(updateRecord);
+        batches.runAfterSync(() -> {
+            throw new RestartException(reason);
+        });
     }
 
     /** The records are saved in the batch of the map that invalidates them. */
@@ -605,6 +663,7 @@ final class RunningNode implements Membership.Host {
     }
 
     void prepareErasure(PrepareErasureRequest request, Consumer<@Nullable String> onFinished) {
+        roles.savedCopies.deleteRetainedCopies();
         if (request.getErasesResults()) {
             getRoles().erasureSweeper.eraseResults(onFinished);
             return;

@@ -150,7 +150,6 @@ public final class Acceptor {
                 && Ballots.isSame(accept.ballot(), replica.getAcceptedBallot());
         return extendsTail
                 ? !replica.followsPosition(accept.entries().getFirst(), replica.getLastPosition())
-                        && replica.checksForks()
                 : replica.conflictsWithEntries(accept.firstPosition(), accept.entries());
     }
 

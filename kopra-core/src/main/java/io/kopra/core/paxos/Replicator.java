@@ -481,8 +481,7 @@ public final class Replicator {
 
     public void handleAccepted(Replica replica, int site, Accepted accepted) {
         if (accepted.position() > replica.getLastPosition()
-                && Ballots.isSame(accepted.ballot(), replica.getAcceptedBallot())
-                && replica.checksForks()) {
+                && Ballots.isSame(accepted.ballot(), replica.getAcceptedBallot())) {
             // The voter has committed entries that this leader's election has missed, so its vote is not for this tail.
             replicaLog.reportForkSuspicion(replica);
             return;

@@ -186,7 +186,7 @@ public final class CurrentReads {
         waitersByQuery.remove(waiter.queryId);
         waiter.localPlacement = null;
         waiter.barrier = LogId.getDefaultInstance();
-        waiter.queryId = runtime.requestIds().allocateId();
+        waiter.queryId = runtime.requestIds().allocateUnorderedId(runtime.getNowNanos());
         waiter.queryEpoch = voters.getEpoch();
         waiter.repliedSites = 0;
         waitersByQuery.put(waiter.queryId, waiter);

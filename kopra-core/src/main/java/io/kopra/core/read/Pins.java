@@ -218,6 +218,13 @@ final class Pins {
         }
     }
 
+    void releaseGroupPins(String groupId) {
+        pins.values().stream()
+                .filter(pin -> pin.groupId.equals(groupId))
+                .toList()
+                .forEach(pin -> releasePin(pin.id));
+    }
+
     void expirePins() {
         long nowNanos = runtime.getNowNanos();
         pins.entrySet().stream()

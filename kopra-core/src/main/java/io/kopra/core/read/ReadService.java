@@ -260,6 +260,11 @@ public final class ReadService {
         }
     }
 
+    /** Ends the read-only transactions of a group whose rows the scrubber has rejected. */
+    public void releaseGroupPins(String groupId) {
+        pins.releaseGroupPins(groupId);
+    }
+
     /** Called once per tick. */
     public void releaseIdleState() {
         pins.expirePins();

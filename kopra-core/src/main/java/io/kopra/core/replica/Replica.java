@@ -165,30 +165,23 @@ public final class Replica {
         return HistoryPoints.createPoint(state, hasRows, stablePosition, commitPosition);
     }
 
-    /** False for the system group, whose forks end by the comparison of shard maps. */
-    public boolean checksForks() {
-        return !ShardRecords.isSystemGroup(groupId);
-    }
-
     /** Returns whether {@code entries}, which start at {@code firstPosition}, cannot be in one log with the committed ones. */
     public boolean conflictsWithEntries(long firstPosition, List<Entry> entries) {
         if (entries.isEmpty() || !HistoryPoints.isStateExact(hasRows, stablePosition, commitPosition)) {
             return false;
         }
         int index = Math.clamp(commitPosition + 1 - firstPosition, 0, entries.size() - 1);
-        boolean isConflict = firstPosition + index == commitPosition + 1
+        return firstPosition + index == commitPosition + 1
                 ? !followsPosition(entries.get(index), commitPosition)
                 : HistoryPoints.areInConflict(
                         createHistoryPoint(), HistoryPoints.createPoint(firstPosition + index, entries.get(index)));
-        return isConflict && checksForks();
     }
 
     /** Returns whether the tail follows another entry than the last committed one. It must then be replaced, and never applied. */
     public boolean hasConflictingTail() {
         return hasTail()
                 && HistoryPoints.isStateExact(hasRows, stablePosition, commitPosition)
-                && !followsPosition(getEntry(commitPosition + 1), commitPosition)
-                && checksForks();
+                && !followsPosition(getEntry(commitPosition + 1), commitPosition);
     }
 
     /** Returns whether {@code entry} may follow the state after {@code position}. Entries of data formats 1 to 6 follow any. */

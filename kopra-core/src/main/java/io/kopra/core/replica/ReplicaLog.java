@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.HistoryPoints;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Entry;
@@ -46,6 +47,7 @@ public final class ReplicaLog {
     private final BackfillCounts backfills;
     private ObjLongConsumer<Replica> overwriteListener = (_, _) -> {};
     private BiConsumer<Replica, GroupState> skipListener = (_, _) -> {};
+    private ObjLongConsumer<Replica> recoveryListener = (_, _) -> {};
     private Consumer<Replica> forkSuspicionListener = _ -> {};
 
     /** By group id, when the group fell behind, for a bounded number of those that are behind. */
@@ -87,31 +89,40 @@ public final class ReplicaLog {
         skipListener = listener;
     }
 
+    /** {@code listener} gets the position of the rows from which a group has gone on, before a skip discards later writes. */
+    public void setRecoveryListener(ObjLongConsumer<Replica> listener) {
+        recoveryListener = listener;
+    }
+
     public void setForkSuspicionListener(Consumer<Replica> listener) {
         forkSuspicionListener = listener;
     }
 
     /** Has the replica's history compared with those of the other voters. */
     public void reportForkSuspicion(Replica replica) {
-        if (replica.checksForks()) {
-            forkSuspicionListener.accept(replica);
-        }
+        forkSuspicionListener.accept(replica);
     }
 
     /** A tail that does not follow the committed entries was reported when its predecessor was replaced. */
     private void reportOverwrite(Replica replica, long position) {
 
-        if (position > 0 && replica.checksForks() && !replica.hasConflictingTail()) {
+        if (position > 0 && !replica.hasConflictingTail()) {
             overwriteListener.accept(replica, position);
         }
     }
 
+    /** Every skip passes here, so this decides whether the rows and entries that it discards may be the last copy. */
     private void applyRecord(Replica replica, GroupRecord record) {
-        if (replica.hasTail()) {
-            reportOverwrite(replica, replica.findOverwrittenPosition(record));
-        }
-        if (replica.skipsWithoutProof(record) && replica.checksForks()) {
-            skipListener.accept(replica, record.getSkip().getState());
+        GroupState laterState = record.getSkip().getState();
+        if (record.hasSkip() && HistoryPoints.hasLaterRecovery(laterState, replica.getState())) {
+            recoveryListener.accept(replica, laterState.getLastRecovery().getRowsPosition());
+        } else {
+            if (replica.hasTail()) {
+                reportOverwrite(replica, replica.findOverwrittenPosition(record));
+            }
+            if (replica.skipsWithoutProof(record)) {
+                skipListener.accept(replica, laterState);
+            }
         }
         replica.applyRecord(record, effector);
     }

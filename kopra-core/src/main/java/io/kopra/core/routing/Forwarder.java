@@ -165,7 +165,7 @@ public final class Forwarder {
         long marginNanos = call.getRequest().hasWatch() ? Math.min(timeoutNanos, leaseNanos) / 2 : 0;
         call.setMayTakeEffect(call.isWrite());
         call.enterStage(CallStage.FORWARDED);
-        long forwardId = runtime.requestIds().allocateId();
+        long forwardId = runtime.requestIds().allocateUnorderedId(nowNanos);
         Peer peer = topology.findPeer(memberId);
         forwards.put(
                 forwardId,

@@ -1,5 +1,6 @@
 package io.kopra.core.runtime;
 
+import io.kopra.core.model.HistoryChain;
 import java.util.random.RandomGenerator;
 
 /**
@@ -19,6 +20,14 @@ public final class RequestIds {
 
     public long allocateId() {
         return ++lastId;
+    }
+
+    /**
+     * Returns a positive id in no order. A restored snapshot of memory repeats the counter, but not the time {@code nowNanos} of each
+     * request, so a response to the process's earlier execution matches none of these.
+     */
+    public long allocateUnorderedId(long nowNanos) {
+        return HistoryChain.mixValue(allocateId(), nowNanos) >>> 1 | 1;
     }
 
     /** Returns whether {@code id} is of a later request than {@code previousId}, or of another process. */

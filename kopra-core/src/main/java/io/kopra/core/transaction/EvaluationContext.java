@@ -25,8 +25,10 @@ public record EvaluationContext(
      * @param hash see {@link HistoryChain#computeEntryId}
      * @param shardOffset see {@link ClientPositions#computeBaseOffset}
      * @param shardResetToken the shard's part of the reset token
+     * @param startNanos the monotonic time of the evaluation, which a restored snapshot of memory does not repeat. With the
+     *     same {@code hash} and transaction id, a procedure may compute other rows.
      */
-    public record Proposer(long hash, long shardOffset, long shardResetToken) {}
+    public record Proposer(long hash, long shardOffset, long shardResetToken, long startNanos) {}
 
     /** What the procedure or conditional write of one call runs with. {@code meteredRows} limits what it reads. */
     public record ActionScope(RowReader meteredRows, CallControl control) {}
@@ -72,7 +74,7 @@ public record EvaluationContext(
                         HistoryChain.hashBytes(ByteString.copyFromUtf8(delivery.getSenderGroupId())),
                         HistoryChain.hashBytes(delivery.getSequence().toByteString()))
                 : HistoryChain.hashBytes(call.getRequest().getCommit().getTransactionId());
-        return HistoryChain.computeEntryId(getHistoryId(), proposer.hash(), writeHash);
+        return HistoryChain.computeEntryId(getHistoryId(), proposer.hash(), writeHash + proposer.startNanos());
     }
 
     /** Returns the context after an entry with {@code nextState}, whose effects {@code rows} already has. */

@@ -340,7 +340,7 @@ public final class RowFetcher {
     private boolean admitRange(RowTransfer transfer, RowRange range) {
         Replica replica = transfer.replica;
         HistoryPoint point = HistoryPoints.createPoint(range.getState(), true, 0, range.getPosition());
-        if (replica.checksForks() && HistoryPoints.areInConflict(point, replica.createHistoryPoint())) {
+        if (HistoryPoints.areInConflict(point, replica.createHistoryPoint())) {
             replicaLog.reportForkSuspicion(replica);
             return false;
         }

@@ -152,8 +152,6 @@ public final class RowReplay {
 
     private boolean matchesCopiedState(long historyId) {
         GroupState state = copiedStates.get(position);
-        return state == null
-                || !replica.checksForks()
-                || !HistoryChain.areDifferent(historyId, HistoryChain.getHistoryId(position, state));
+        return state == null || !HistoryChain.areDifferent(historyId, HistoryChain.getHistoryId(position, state));
     }
 }

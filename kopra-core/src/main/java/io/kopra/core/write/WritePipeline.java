@@ -17,6 +17,7 @@ import io.kopra.core.execution.CrashSuspicion;
 import io.kopra.core.execution.JobQueue;
 import io.kopra.core.execution.LargeWrites;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.GroupExistence;
 import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.model.HistoryChain;
@@ -259,7 +260,8 @@ public final class WritePipeline {
                 new EvaluationContext.Proposer(
                         localVoter.hashProposer(replica),
                         localVoter.getShardOffset(replica),
-                        voters.getRecord().getResetToken()),
+                        voters.getRecord().getResetToken(),
+                        runtime.getNowNanos()),
                 createState(replica, placement),
                 rows,
                 wallMillis);
@@ -479,6 +481,10 @@ public final class WritePipeline {
         state = HistoryPoints.recordOutages(
                 state, replica.getLastPosition() + 1, (SiteSets.of(topology.getSiteCount()) - 1) & ~presentSites);
         long generation = ShardRecords.getGeneration(topology.getShardMap().getShards(replica.getShard()));
+        if (state.getShardGeneration() != generation
+                && runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)) {
+            state = HistoryPoints.recordGenerationStart(state, replica.getLastPosition() + 1, generation);
+        }
         return state.getPlacement().equals(placement) && state.getShardGeneration() == generation
                 ? state
                 : state.toBuilder()

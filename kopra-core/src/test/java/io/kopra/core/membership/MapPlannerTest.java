@@ -78,6 +78,18 @@ class MapPlannerTest {
     }
 
     @Test
+    void nodeThatWasDeclaredLostReturnsWithAllItsNewMembers() {
+        MapEditor editor = new MapEditor(shardMap);
+        OperatorChanges.vacateMembers(editor, Set.of(getMember("b0").getMemberId()));
+        shardMap = editor.buildMap();
+        siblingAddresses = List.of("b0:2");
+
+        planOnce(Map.of(getMember("b0").getMemberId(), 1L));
+
+        assertThat(shardMap.getMembersList()).map(Member::getNodeName).contains("b0+1");
+    }
+
+    @Test
     void abandonsNoTwoMembersThatAreSourcesOfEachOthersShards() {
         List<Member> forcedMembers = createMapWithTwoForcedMembers();
         downIds.add(forcedMembers.getLast().getMemberId());

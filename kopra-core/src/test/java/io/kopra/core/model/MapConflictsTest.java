@@ -61,11 +61,15 @@ class MapConflictsTest {
     }
 
     @Test
-    void mapFromBeforeAllRecordedBranchesIsAnAncestor() {
+    void conflictingMapStillConflictsWhenItsAncestorIsNoLongerRecorded() {
+        ShardMap other = FIRST_MAP.toBuilder()
+                .setVersion(2)
+                .addMembers(Member.newBuilder().setMemberId(9))
+                .build();
         ShardMap latest = FIRST_MAP;
         for (int count = 0; count < MapBranches.MAX_EARLIER_BRANCHES + 2; count++) {
             latest = createBranch(latest);
-            assertThat(MapBranches.descendsFrom(latest, FIRST_MAP)).isTrue();
+            assertThat(MapConflicts.haveConflict(latest, other)).isTrue();
         }
         assertThat(latest.getEarlierBranchesCount()).isEqualTo(MapBranches.MAX_EARLIER_BRANCHES);
     }

@@ -47,6 +47,16 @@ class HistoryIdTest {
                 .doesNotContain(HistoryIds.NONE);
     }
 
+    /** A restored snapshot of memory repeats the proposer, and a client repeats the transaction. */
+    @Test
+    void idDependsOnTheTimeOfTheEvaluation() {
+        Call call = createCall(createPut("key", "1"));
+        group.proposer = new Proposer(1, 0, 0, /* startNanos= */ 1);
+        group.submitCall(call);
+
+        assertThat(group.getHistoryId(1)).isNotEqualTo(commitCalls(1, call));
+    }
+
     @Test
     void refusesTheCurrentPositionWithTheIdOfAnotherHistory() {
         long lostId = commitCalls(0, createCall(createPut("key", "lost")));
@@ -123,7 +133,7 @@ class HistoryIdTest {
             group.restoreBackup(backup.setRestoreId(restoreId));
             tokens.add(readResetTokenTwice());
         }
-        group.proposer = new Proposer(0, 0, /* shardResetToken= */ 1);
+        group.proposer = new Proposer(0, 0, /* shardResetToken= */ 1, 0);
         tokens.add(readResetTokenTwice());
 
         assertThat(tokens).doesNotHaveDuplicates();
@@ -139,7 +149,7 @@ class HistoryIdTest {
     /** Returns the last history id of a new group. */
     private static long commitCalls(long proposerHash, Call... calls) {
         TestGroup newGroup = new TestGroup();
-        newGroup.proposer = new Proposer(proposerHash, 0, 0);
+        newGroup.proposer = new Proposer(proposerHash, 0, 0, 0);
         List.of(calls).forEach(newGroup::submitCall);
         return newGroup.getHistoryId(calls.length);
     }

@@ -51,7 +51,7 @@ public final class TestGroup implements RowReader {
     private final List<Long> historyIds = new ArrayList<>(List.of(HistoryIds.NONE));
     public final List<Effects> log = new ArrayList<>();
     public GroupState state = GroupState.getDefaultInstance();
-    public EvaluationContext.Proposer proposer = new EvaluationContext.Proposer(0, 0, 0);
+    public EvaluationContext.Proposer proposer = new EvaluationContext.Proposer(0, 0, 0, 0);
     public long wallMillis = START_MILLIS;
     public int clusterVersion = ClusterVersions.TIMERS;
     public ShardMap shardMap = ShardMap.getDefaultInstance();

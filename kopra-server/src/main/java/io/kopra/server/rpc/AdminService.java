@@ -188,7 +188,7 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
                 Priority.CLIENT,
                 responses,
                 onResult -> onResult.accept(ListSavedCopiesResponse.newBuilder()
-                        .addAllCopies(node.getSavedCopies().listCopies(request.getAfterCopyId()))
+                        .addAllCopies(node.getSavedCopies().listCopies(request))
                         .build()));
     }
 

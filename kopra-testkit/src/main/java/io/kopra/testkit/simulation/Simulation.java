@@ -49,10 +49,10 @@ final class Simulation {
             Double.parseDouble(System.getProperty("kopra.exhaustionProbability", "0.1"));
 
     /**
-     * Finds the lost commits that a set-aside disk, a former voter or a log still had. It is off until the product uses or saves those,
-     * since one run with a loss in 25 fails with it (journal/strict-loss-checks.md).
+     * Finds the lost commits that only a tail still had. It is off because no node can tell those from the entries of a failed proposal, so
+     * one run with a loss in 100 fails with it. Turn it on to study such a run (journal/strict-loss-checks.md).
      */
-    private static final boolean COUNTS_ALL_DISKS = Boolean.getBoolean("kopra.countsAllDisks");
+    private static final boolean COUNTS_TAILS = Boolean.getBoolean("kopra.countsTails");
 
     private final long seed;
     private final SeededRandom random;
@@ -76,7 +76,7 @@ final class Simulation {
                 rollsUpgrade ? drawEarlierBuild(modeRandom) : SupportedVersions.BUILD);
         this.cluster = testbed.cluster();
         cluster.addObserver(lossCoverage);
-        cluster.setCountsAllDisks(COUNTS_ALL_DISKS);
+        cluster.setCountsTails(COUNTS_TAILS);
         boolean isMemoryExhausted = modeRandom.drawChance(EXHAUSTION_PROBABILITY);
         cluster.getMachines().forEach(machine -> machine.getHardware().isMemoryExhausted = isMemoryExhausted);
         this.faults = new FaultInjector(cluster, random.splitRandom());

@@ -6,10 +6,11 @@ import static io.kopra.testkit.simulation.ScriptedCluster.C;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.kopra.api.Shards;
-import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
@@ -17,8 +18,10 @@ import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
+import io.kopra.testkit.simulation.fault.Operator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,7 +62,9 @@ class CutoverRollbackScenarioTest {
 
         moves.auditCluster();
         assertThat(script.readCount(groupId, C)).isOne();
-        assertThat(new ForkedCluster(script).listReportedCopies()).isEmpty();
+        assertThat(new ForkedCluster(script)
+                        .readSavedActionIds(groupId).stream().distinct())
+                .hasSize(3);
     }
 
     /**
@@ -68,7 +73,7 @@ class CutoverRollbackScenarioTest {
      */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void formerVoterThatAJoinerHasCountedSetsItsOldDataAside(boolean losesMap) {
+    void formerVoterThatAJoinerHasCountedStopsVotingWithItsOldData(boolean losesMap) {
         Runnable startCutover = copyCommitsToLearner(losesMap);
         Machine joiner = script.cluster.getMachines(List.of(C)).stream()
                 .filter(machine -> !voters.contains(machine))
@@ -97,16 +102,13 @@ class CutoverRollbackScenarioTest {
         }
         script.runFor(25 * LEASE_NANOS);
 
-        assertThat(voters.get(C).getData().getMemberId()).isNotEqualTo(memberIds.get(C));
+        assertThat(Objects.requireNonNull(voters.get(C).getStatus()).getState()).isNotEqualTo(NodeState.RUNNING);
         finishJoin.run();
-        LostMembers.Builder lostMembers =
-                LostMembers.newBuilder().addMemberIds(memberIds.get(A)).addMemberIds(memberIds.get(C));
-        assertThat(script.changeMembership(
-                        script.cluster.getMachines().indexOf(joiner),
-                        MembershipChange.newBuilder().setDeclareLost(lostMembers)))
-                .isNull();
-        moves.auditCluster();
+        new Operator(script.cluster).pollCluster();
+        script.awaitSettledMembers();
         assertThat(script.readCount(groupId, C)).isEqualTo(3);
+        script.commitWrites(A, List.of(groupId), 1);
+        moves.auditCluster();
     }
 
     @Test
@@ -139,6 +141,24 @@ class CutoverRollbackScenarioTest {
         moves.selectMap(voters.get(A));
         moves.auditCluster();
         assertThat(script.readCount(groupId, C)).isOne();
+    }
+
+    @Test
+    void restoredVotersSaveTheirLaterCommitIfTheLostMapIsSelected() {
+        copyCommitsToLearner(true).run();
+        script.awaitSettledMembers();
+        Machine holder = script.cluster.findVoter(groupId, C);
+        Runnable heal = script.addRule(LinkRule.isolateMachines(voters));
+        rollBackVoters();
+        ForkedCluster forked = new ForkedCluster(script);
+        forked.commitWrite(groupId, A);
+        heal.run();
+
+        moves.selectMap(holder);
+        new LossScript(script).repairAndAuditCluster();
+
+        assertThat(Iterables.concat(forked.readSavedActionIds(groupId), forked.readActionIds(groupId, A)))
+                .contains(forked.commits.getFirst().actionId());
     }
 
     /** Returns the action that lets the cutover start. */

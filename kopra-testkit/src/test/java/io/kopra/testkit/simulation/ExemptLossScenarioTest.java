@@ -7,19 +7,17 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 
 import io.kopra.api.proto.MembershipChange;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Runs the checks without their exemptions for the disks that known issues lose. */
+/** Runs the checks without their exemption for tails. */
 class ExemptLossScenarioTest {
     @Test
-    @KnownBug(name = "forced_start_discards_logged_entries", failure = "is on no disk and in no saved copy")
     void forcedStartSavesAnEntryThatIsOnlyInTheTailOfARestoredDisk() {
         LossScript losses = LossScript.startCluster(1, 1, 1);
         ScriptedCluster script = losses.script();
-        script.cluster.setCountsAllDisks(true);
+        script.cluster.setCountsTails(true);
         ForkedCluster forked = new ForkedCluster(script);
         forked.commitPlacement(GROUP_ID, A, List.of(A, B));
         script.runFor(LEASE_NANOS);
@@ -42,7 +40,7 @@ class ExemptLossScenarioTest {
     void recoveryKeepsTheRowsOfTwoRestoredDisks() {
         LossScript losses = LossScript.startCluster(1, 1, 1);
         ScriptedCluster script = losses.script();
-        script.cluster.setCountsAllDisks(true);
+        script.cluster.setCountsTails(true);
         new ForkedCluster(script).commitPlacement(GROUP_ID, A, List.of(A, B));
         script.commitWrite(A);
         script.runFor(LEASE_NANOS);
@@ -56,12 +54,11 @@ class ExemptLossScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "learner_discards_last_copy", failure = "is on no disk and in no saved copy")
     void learnerSavesTheCommitsThatAllVotersHaveLost() {
         LossScript losses = LossScript.startCluster(2, 2, 2);
         ScriptedCluster script = losses.script();
         MoveScript moves = new MoveScript(script);
-        script.cluster.setCountsAllDisks(true);
+        script.cluster.setCountsTails(true);
         String groupId = losses.findGroupId(false);
         List<Machine> voters = losses.listVoters(groupId);
         new ForkedCluster(script).commitPlacement(groupId, A, List.of(A, C));
@@ -81,12 +78,11 @@ class ExemptLossScenarioTest {
 
     /** The witness C is being rebuilt, and has seen both full sites restart after their copies were taken. */
     @Test
-    @KnownBug(name = "joiner_sets_restored_voters_aside", failure = "the history that must survive")
     void restoredVotersKeepTheirRowsAlthoughOnlyAJoinerProvesTheirRollback() {
         LossScript losses = LossScript.startCluster(1, 1, 1);
         ScriptedCluster script = losses.script();
         MoveScript moves = new MoveScript(script);
-        script.cluster.setCountsAllDisks(true);
+        script.cluster.setCountsTails(true);
         new ForkedCluster(script).commitPlacement(GROUP_ID, A, List.of(A, B));
         script.commitWrite(A);
         List<Machine> voters = script.cluster.getMachines(List.of(A, B));

@@ -15,7 +15,10 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ReplicaLimit;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.proto.MembershipMessage;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.workload.Ledger;
@@ -53,6 +56,37 @@ class FailingSeedScenarioTest {
                 .allSatisfy(
                         machine -> assertThat(machine.getData().getShardMap().getReplicaLimitsList())
                                 .contains(createLimit(C, 50).getLimitReplicas()));
+    }
+
+    /** Like seed 52012986, with a change that is already in the tail of C when the forced node returns. */
+    @Test
+    void mapThatAForcedNodeCommitsFromATailStartsABranch() {
+        LossScript losses = LossScript.startCluster(1, 1, 1);
+        ScriptedCluster script = losses.script();
+        assertThat(script.changeMembership(C, createLimit(B, 70))).isNull();
+        script.runFor(LEASE_NANOS);
+        Runnable deliverAccepts = script.dropMessages(ScriptedCluster.SentMessage::isAccept);
+        script.getMachine(C).changeMembership(createLimit(C, 50).build(), _ -> {});
+        script.runFor(LEASE_NANOS / 2);
+        Runnable restartLagging = script.getMachine(C).killProcess();
+        deliverAccepts.run();
+        script.runFor(2 * LEASE_NANOS);
+        Runnable restoreForced = losses.backUpDisks(List.of(script.getMachine(B)));
+        assertThat(script.changeMembership(A, createLimit(A, 60))).isNull();
+        ShardMap skippedMap = script.getMachine(A).getShardMap();
+        script.getMachine(A).killProcess();
+        restoreForced.run();
+        script.cluster.getNetwork().resetConnections(script.cluster.getMachines());
+        restartLagging.run();
+        script.runFor(2 * LEASE_NANOS);
+        script.addRule(transmission -> transmission.dropMembershipMessages(MembershipMessage::hasMemberReport));
+
+        losses.forceStart(script.getMachine(B));
+        script.runUntil(() -> script.getMachine(C).getShardMap().getVersion() >= skippedMap.getVersion());
+
+        ShardMap committed = script.getMachine(C).getShardMap();
+        assertThat(committed.getReplicaLimitsList()).contains(createLimit(C, 50).getLimitReplicas());
+        assertThat(MapBranches.descendsFrom(committed, skippedMap)).isFalse();
     }
 
     /** Seed 53058513. The witness B knows a stable position that only the skipped C has as rows. */

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ListSavedCopiesRequest;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.ReadSavedCopyRequest;
@@ -29,8 +30,10 @@ import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -165,15 +168,18 @@ final class ForkedCluster {
     List<SavedCopy> listCopies(Machine machine) {
         return callNode(
                 machine,
-                (node, onResult) -> onResult.accept(node.getSavedCopies().listCopies(0)));
+                (node, onResult) ->
+                        onResult.accept(node.getSavedCopies().listCopies(ListSavedCopiesRequest.getDefaultInstance())));
     }
 
-    /** Returns the saved copies that the statuses of the running nodes report. */
+    /** Returns the saved copies that the statuses of the running nodes report, without their replicas. */
     List<SavedCopy> listReportedCopies() {
+        Set<Long> copyIds = new HashSet<>();
         return script.cluster.getMachines().stream()
                 .map(Machine::getStatus)
                 .filter(Objects::nonNull)
                 .flatMap(status -> status.getSavedCopiesList().stream())
+                .filter(copy -> copyIds.add(copy.getCopyId()))
                 .toList();
     }
 

@@ -18,6 +18,7 @@ import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.ReplicaStatus;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.WatchRequest;
@@ -140,6 +141,37 @@ class PositionScenarioTest {
     @Test
     void recoveryDoesNotJoinTheTailOfOneSurvivorToADifferentEntryOfAnother() {
         assertRecoveryDiscardsSupersededTail(() -> script.createWrite(GROUP_ID));
+    }
+
+    /** The witness D has committed another entry at the first position of A's tail, and has dropped it. */
+    @Test
+    void recoveryDoesNotAdoptATailWhoseReplacementOnlyAWitnessHasCommitted() {
+        Runnable restart = stopLeaderWithTail();
+        new ForkedCluster(script).commitPlacement(GROUP_ID, B, List.of(B, C, E));
+        script.runFor(5 * LEASE_NANOS);
+        ReplicaStatus witness = script.describeReplica(GROUP_ID, D);
+        assertThat(witness.getStablePosition()).isEqualTo(witness.getCommitPosition());
+        Runnable healMessages =
+                script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID));
+        List.of(B, C, E)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        restart.run();
+        script.runFor(5 * LEASE_NANOS);
+
+        LostMembers.Builder lostMembers = LostMembers.newBuilder().addAllMemberIds(List.of(2, 3, 5));
+        script.changeMembership(
+                A,
+                MembershipChange.newBuilder().setDeclareLost(lostMembers.clone().setIsNotification(true)));
+        script.runFor(2 * LEASE_NANOS);
+        assertThat(script.describeReplica(GROUP_ID, A).getLastPosition()).isGreaterThan(witness.getCommitPosition());
+        assertThat(script.changeMembership(D, MembershipChange.newBuilder().setDeclareLost(lostMembers)))
+                .isNull();
+        script.awaitSettledMembers();
+        healMessages.run();
+
+        assertThat(script.readCount(GROUP_ID, A))
+                .as("the count of applied writes")
+                .isZero();
     }
 
     /** A named id leaves no time in the group's state. */

@@ -15,6 +15,7 @@ import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Replacement;
 import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.SavedCopy;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
@@ -49,7 +50,7 @@ class RecoveryForkScenarioTest {
         recoverCluster(script, C, List.of(1, 2, 4));
         healGroup.run();
 
-        assertGroupContinuesWithoutAFork(forked);
+        assertGroupContinuesWithoutAFork(forked, SavedCopy.Cause.LOST_ROWS);
     }
 
     /** A returns to old rows, C is skipped, and the witness B retains an entry that records A's outage. */
@@ -84,7 +85,8 @@ class RecoveryForkScenarioTest {
         restartSkipped.run();
         script.awaitSettledMembers();
 
-        assertGroupContinuesWithoutAFork(forked);
+        // The skipped peer saves its rows before it sets them aside.
+        assertGroupContinuesWithoutAFork(forked, SavedCopy.Cause.LOST_ROWS, SavedCopy.Cause.FORK);
     }
 
     /** The voters of the system shard return to disks from before the join, and commit while they are cut off. The joiner has not heard from B. */
@@ -251,10 +253,14 @@ class RecoveryForkScenarioTest {
                 .isNull();
     }
 
-    private static void assertGroupContinuesWithoutAFork(ForkedCluster forked) {
+    private static void assertGroupContinuesWithoutAFork(ForkedCluster forked, SavedCopy.Cause... expectedCauses) {
         commitWrite(forked.script, A);
         forked.script.auditCluster();
         assertThat(forked.script.readCount(GROUP_ID, A)).isEqualTo(2);
-        assertThat(forked.listReportedCopies()).isEmpty();
+        assertThat(forked.script.getCounter(B, "history_conflicts") + forked.script.getCounter(A, "history_conflicts"))
+                .isZero();
+        assertThat(forked.listReportedCopies())
+                .extracting(SavedCopy::getCause)
+                .hasSameElementsAs(List.of(expectedCauses));
     }
 }

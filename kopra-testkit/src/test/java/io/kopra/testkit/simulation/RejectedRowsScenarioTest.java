@@ -21,6 +21,7 @@ import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.transaction.RowSpace;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -64,6 +65,29 @@ class RejectedRowsScenarioTest {
         script.auditCluster();
         assertThat(new ForkedCluster(script).readSavedMutations(GROUP_ID))
                 .anyMatch(mutation -> mutation.getPut().getKey().equals(ALTERED_KEY));
+    }
+
+    @Test
+    void readOnlyTransactionReadsNoRejectedRows() {
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        alterRows();
+        Request.Builder read = script.createRequest(GROUP_ID);
+        read.getReadBuilder()
+                .setConsistency(Consistency.SNAPSHOT)
+                .setCreatesPin(true)
+                .addQueriesBuilder()
+                .setGet(ALTERED_KEY);
+        Response pinned = script.submit(C, read.build()).awaitResponse();
+        read.getReadBuilder()
+                .clearCreatesPin()
+                .setConsistency(Consistency.PINNED)
+                .setPinId(pinned.getPinId());
+        assertThat(script.submit(C, read.build()).awaitResponse().hasError()).isFalse();
+
+        script.runUntil(() -> script.getCounter(C, "installed_snapshots") > 0);
+
+        assertThat(script.submit(C, read.build()).awaitResponse().hasError()).isTrue();
     }
 
     /** An incremental backup copies a group again only if its position has changed. */

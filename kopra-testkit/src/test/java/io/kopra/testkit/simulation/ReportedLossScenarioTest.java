@@ -98,8 +98,8 @@ class ReportedLossScenarioTest {
     void diskFromBeforeAnEarlierRestoreEmptiesNoOtherNode() {
         LossScript losses = startClusterWithGroup(List.of(A, B), 1, 1, 1);
         ScriptedCluster script = losses.script();
-        // The first restore has given up the commit that the newer disk holds, and that node sets it aside.
-        script.cluster.setCountsAllDisks(false);
+        // The newer disk has the commit that the first restore has given up only in its tail.
+        script.cluster.setCountsTails(false);
         List<Machine> machines = script.cluster.getMachines();
         Runnable restoreCopies = losses.backUpDisks(machines);
         losses.rebootMachines(machines);
@@ -121,7 +121,7 @@ class ReportedLossScenarioTest {
     void returningMapLosesNoCommitOfTheRestoredVoters(boolean addsNode) {
         LossScript losses = LossScript.startCluster(6, List.of(2, 2, 2));
         ScriptedCluster script = losses.script();
-        script.cluster.setCountsAllDisks(true);
+        script.cluster.setCountsTails(true);
         List<Machine> voters = losses.listVoters(ShardRecords.SYSTEM_GROUP_ID);
         List<String> groupIds = ScriptedCluster.listGroupIds(12).stream()
                 .filter(groupId -> losses.listVoters(groupId).equals(voters))
@@ -149,7 +149,7 @@ class ReportedLossScenarioTest {
 
     private static LossScript startClusterWithGroup(List<Integer> fullSites, Integer... nodeCounts) {
         LossScript losses = LossScript.startCluster(nodeCounts);
-        losses.script().cluster.setCountsAllDisks(true);
+        losses.script().cluster.setCountsTails(true);
         new ForkedCluster(losses.script()).commitPlacement(GROUP_ID, A, fullSites);
         losses.script().commitWrite(A);
         losses.script().runFor(LEASE_NANOS);

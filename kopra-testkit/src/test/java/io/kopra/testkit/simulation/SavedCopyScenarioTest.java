@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.proto.AcknowledgeForksRequest;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
+import io.kopra.api.proto.ListSavedCopiesRequest;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.PrepareErasureRequest;
@@ -22,7 +23,6 @@ import io.kopra.core.environment.Table;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.wire.Applied;
 import io.kopra.core.wire.StableNotice;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,7 +60,8 @@ class SavedCopyScenarioTest {
         heal.run();
         script.runFor(4 * LEASE_NANOS);
 
-        assertThat(forked.listReportedCopies()).extracting(SavedCopy::getCause).containsExactly(SavedCopy.Cause.FORK);
+        // The restored node may save the rejected side too.
+        assertThat(forked.listReportedCopies()).extracting(SavedCopy::getCause).containsOnly(SavedCopy.Cause.FORK);
         assertLostCommitsAreSaved();
     }
 
@@ -308,7 +309,6 @@ class SavedCopyScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "rebuild_during_outage_reports_copies", failure = "the reported copies")
     void rebuildDuringAnOutageReportsNothing() {
         forked.commitPlacement(GROUP_ID, A, List.of(A, B, C));
         commitWrites(A, 1);
@@ -325,6 +325,9 @@ class SavedCopyScenarioTest {
         script.auditCluster();
 
         assertThat(forked.listReportedCopies()).as("the reported copies").isEmpty();
+        assertThat(listUnreportedCopies(C)).isNotEmpty();
+        assertThat(findErasureBlocker(C)).isEmpty();
+        assertThat(listUnreportedCopies(C)).isEmpty();
     }
 
     /** C has answered B since its rollback, of which only A knows. B never learns that C has committed the entry. */
@@ -407,6 +410,14 @@ class SavedCopyScenarioTest {
                 (node, onResult) -> node.prepareErasure(
                         PrepareErasureRequest.getDefaultInstance(),
                         failure -> onResult.accept(Optional.ofNullable(failure))));
+    }
+
+    private List<SavedCopy> listUnreportedCopies(int site) {
+        ListSavedCopiesRequest request =
+                ListSavedCopiesRequest.newBuilder().setIncludesUnreported(true).build();
+        return forked.callNode(
+                script.getMachine(site),
+                (node, onResult) -> onResult.accept(node.getSavedCopies().listCopies(request)));
     }
 
     private int countStoredPages(int site) {

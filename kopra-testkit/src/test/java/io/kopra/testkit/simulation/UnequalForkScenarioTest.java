@@ -12,7 +12,6 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.SavedCopy;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeMessage;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -55,7 +54,6 @@ class UnequalForkScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "fork_of_unequal_logs_goes_unnoticed", failure = "is in a saved copy")
     void shorterSideIsSavedAlthoughItsShardHasANewGeneration() {
         Runnable heal = forkGroup(List.of(B, C), 1, () -> commitWrites(B, 3));
         assertThat(script.changeMembership(B, MembershipChange.newBuilder().setDeclareRollback(true)))

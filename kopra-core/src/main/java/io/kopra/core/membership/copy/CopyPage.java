@@ -8,6 +8,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.membership.startup.LostRowsPolicy;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.HistoryPoints;
 import io.kopra.core.model.InvariantViolationError;
@@ -152,10 +153,14 @@ final class CopyPage {
         }
 
         int findLatestRows(long minPosition) {
-            return findRows(Arrays.stream(headers)
+            return findRows(Math.max(minPosition, getLatestRowsPosition()));
+        }
+
+        long getLatestRowsPosition() {
+            return Arrays.stream(headers)
                     .filter(header -> !header.getLacksRows())
                     .mapToLong(GroupHeader::getCommitPosition)
-                    .reduce(minPosition, Math::max));
+                    .reduce(0, Math::max);
         }
 
         /**
@@ -378,10 +383,8 @@ final class CopyPage {
                     group.retainedHeaders.forEach((index, header) -> group.headers[index] = header);
                     group.isLost = lacksStableRows(replica.getGroupId(), group);
                 }
-                if (replica.checksForks()) {
-                    discardOtherHistory(group);
-                    group.ignoreOtherHistories();
-                }
+                discardOtherHistory(group);
+                group.ignoreOtherHistories();
             }
             onLoaded.run();
         });
@@ -487,11 +490,10 @@ final class CopyPage {
                         // A learner may install rows before the records arrive, and a skip must drop them.
                         .setHasRows(replica.hasRows() || passCursors != null)
                         .setRequestsRows(mustHoldRows(group) && !isDeferred(group) && !replica.hasRejectedRows());
-                if (replica.checksForks()) {
-                    pulledGroup.setHistoryId(replica.createHistoryPoint().getHistoryId());
-                }
+                pulledGroup.setHistoryId(replica.createHistoryPoint().getHistoryId());
                 if (mustGiveUpRows(group)) {
-                    pulledGroup.setLostState(replica.getState());
+                    pulledGroup.setLostState(recordRecovery(
+                            replica.getState(), replica.getCommitPosition(), group.getLatestRowsPosition()));
                 }
                 if (needsReplay(group)) {
                     pulledGroup.setBasePosition(group.headers[index].getCommitPosition());
@@ -565,11 +567,18 @@ final class CopyPage {
                 .reduce(0, Math::max);
         if (replica.getStablePosition() < replica.getLastPosition()
                 || (replica.getStablePosition() <= listedPosition && mayHoldEffects(group))) {
+            long position = Math.max(listedPosition, replica.getLastPosition()) + 1;
             Skip.Builder skip = Skip.newBuilder()
-                    .setPosition(Math.max(listedPosition, replica.getLastPosition()) + 1)
-                    .setState(replica.getState());
+                    .setPosition(position)
+                    .setState(recordRecovery(replica.getState(), position, group.getLatestRowsPosition()));
             replicaLog.logRecord(replica, GroupRecord.newBuilder().setSkip(skip));
         }
+    }
+
+    private GroupState recordRecovery(GroupState state, long position, long rowsPosition) {
+        return runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)
+                ? HistoryPoints.recordRecovery(state, position, rowsPosition)
+                : state;
     }
 
     /** Like {@link #skipLostEntries}, and makes this node's rows those of the new position. */
@@ -589,7 +598,8 @@ final class CopyPage {
             // Forced nodes decide independently, and states with different placements must not share a position.
             position += 1 + topology.getSite();
         }
-        GroupState state = HistoryPoints.createRecoveredState(rowsPosition, replica.getState(), position, lostState);
+        GroupState state = HistoryPoints.createRecoveredState(
+                rowsPosition, replica.getState(), position, recordRecovery(lostState, position, rowsPosition));
         if (isDemoted) {
             // A leader demotes this site again once the full sites have the rows.
             GroupState.Builder promoted = state.toBuilder();
@@ -839,7 +849,7 @@ final class CopyPage {
         if (lacksRows(group) && group.isLost) {
             EmptiedGroups.countGroup(runtime, batches);
             // The rows change without an entry, so the history id must change with them.
-            GroupState.Builder state = replica.getState().toBuilder()
+            GroupState.Builder state = recordRecovery(replica.getState(), replica.getCommitPosition(), 0).toBuilder()
                     .setHistoryId(HistoryChain.computeRecoveredId(HistoryIds.NONE, replica.getCommitPosition()))
                     .clearOutboxMessageCount()
                     .clearFirstOutboxPosition()

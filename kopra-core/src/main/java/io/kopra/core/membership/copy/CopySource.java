@@ -10,6 +10,7 @@ import io.kopra.core.environment.Lane;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.ChosenState;
@@ -19,6 +20,7 @@ import io.kopra.core.proto.FallbackState;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.HeaderPage;
+import io.kopra.core.proto.HistoryPoint;
 import io.kopra.core.proto.ListHeaders;
 import io.kopra.core.proto.ListedHeader;
 import io.kopra.core.proto.ListingCursor;
@@ -38,6 +40,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -103,7 +106,7 @@ public final class CopySource {
         if (request.hasRowsGeneration()) {
             streams.pullGroups(member.getMemberId(), removeUnservedGroups(request));
         } else if (request.hasGetHeaders()) {
-            sendHeaders(member.getMemberId(), request);
+            readHeaders(request, reply -> sendReply(member.getMemberId(), reply));
         } else if (!request.hasPullCommits()) {
             handleLogRequest(member, request);
         } else if (topology.isDiskVerified()
@@ -112,24 +115,40 @@ public final class CopySource {
         }
     }
 
-    private void sendHeaders(int memberId, CopyRequest request) {
+    /** Answers a request with {@code get_headers}, unless this node is no source of its shard, or is busy. */
+    public void readHeaders(CopyRequest request, Consumer<CopyReply.Builder> onReply) {
         List<String> groupIds = request.getGetHeaders().getGroupIdsList();
-        if (!holdsVotes(request)) {
+        if (!isCopySource(request) || replicas.isBacklogged()) {
             return;
         }
         replicas.withReplicas(groupIds, loaded -> {
             CopyReply.Builder reply = createReply(request);
-            loaded.forEach(replica ->
-                    reply.getHeaderPageBuilder().addHeadersBuilder().setHeader(ReplicaCodec.createHeader(replica, 0)));
-            if (holdsVotes(request)) {
-                sendReply(memberId, reply);
+            List<HistoryPoint> points = request.getGetHeaders().getPointsList();
+            for (int index = 0; index < loaded.size(); index++) {
+                Replica replica = loaded.get(index);
+                GroupHeader.Builder header = ReplicaCodec.createHeader(replica, 0).toBuilder();
+                if (index < points.size() && hasOtherTailEntry(replica, points.get(index))) {
+                    header.setLastPosition(replica.getCommitPosition());
+                }
+                reply.getHeaderPageBuilder().addHeadersBuilder().setHeader(header);
+            }
+            if (isCopySource(request)) {
+                onReply.accept(reply);
             }
         });
     }
 
-    private boolean holdsVotes(CopyRequest request) {
-        return topology.isHistoryVerified()
-                && ShardRecords.getSourceId(getShard(request), topology.getSite()) == topology.getMemberId();
+    private static boolean hasOtherTailEntry(Replica replica, HistoryPoint point) {
+        long position = point.getPosition();
+        return position > replica.getCommitPosition()
+                && position <= replica.getLastPosition()
+                && HistoryChain.getHistoryId(position, replica.getStateAt(position)) != point.getHistoryId();
+    }
+
+    /** A source that waits for a generation answers too, since the map with that may need the requester's vote. */
+    private boolean isCopySource(CopyRequest request) {
+        return topology.isDiskVerified()
+                && ShardRecords.streamCopySourceIds(getShard(request)).anyMatch(id -> id == topology.getMemberId());
     }
 
     /** The stream then ends at once, and its receiver asks another source. */
@@ -151,6 +170,11 @@ public final class CopySource {
         ResyncScope scope = request.hasResyncScope()
                 ? request.getResyncScope()
                 : ResyncScope.newBuilder().setRunId(request.getCheckpointId()).build();
+        if (request.hasResyncScope() && request.hasListHeaders() && !cleaner.isUsable(request.getShard())) {
+            // The deletion of this learner's copy waits for a comparison with the requester.
+            sendReply(joiner.getMemberId(), createReply(request).setHeaderPage(HeaderPage.getDefaultInstance()));
+            return;
+        }
         if (!isSourceFor(joiner, request)
                 || checkpoints.deferUnlessStored(
                         scope, getShard(request).getEpoch(), () -> handleRequest(joiner, request))) {
@@ -206,7 +230,7 @@ public final class CopySource {
                 && cleaner.isUsable(request.getShard())
                 && (ShardRecords.streamCopySourceIds(shard).anyMatch(memberId -> memberId == topology.getMemberId())
                         || (request.hasResyncScope()
-                                && shard.getRetainedMemberIdsList().contains(topology.getMemberId())));
+                                && ShardRecords.isKeptBy(shard, topology.getSite(), topology.getMemberId())));
     }
 
     private Shard getShard(CopyRequest request) {

@@ -1,7 +1,9 @@
 package io.kopra.core.membership.copy;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
 import io.kopra.core.fork.ReplicaSaver;
@@ -13,36 +15,57 @@ import io.kopra.core.proto.CopyRequest;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.HistoryPoint;
 import io.kopra.core.proto.ListedHeader;
-import io.kopra.core.proto.ResyncScope;
+import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.StoreKeys;
+import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares a former voter's copy of one shard with the present voters before it is deleted, and saves each group whose commits they
- * lack. It may be the last copy of one side of a fork (journal/unequal-forks.md). Only groups that some site may have missed are compared.
+ * Compares this node's copy of one shard with the present sources before it is discarded, and saves each group whose commits they
+ * lack. It may be the last copy of one side of a fork (journal/unequal-forks.md), or of commits that the sources have lost.
  */
 final class ReleaseCheck {
+    /** The number of shards that a node compares at a time. */
+    static final int MAX_CHECKS = 32;
+
     private static final int MAX_PAGE_GROUPS = 256;
     private static final int MAX_SCANNED_HEADERS = 4096;
 
-    private record Page(List<ListedHeader> headers, ByteString nextKey) {}
+    /**
+     * @param isStored tells whether the store has the current headers of a shard, and otherwise starts to write them
+     * @param onFinished gets the shard
+     */
+    record Context(
+            NodeRuntime runtime,
+            ReplicaCache replicas,
+            ReplicaSaver saver,
+            Supplier<ShardMap> shardMap,
+            IntPredicate isStored,
+            BiConsumer<Member, CopyRequest.Builder> sender,
+            IntConsumer onFinished) {}
 
-    private final CopyContext context;
-    private final HeaderCheckpoints checkpoints;
-    private final ReplicaSaver saver;
+    /** {@code isRepeated} means that the sources have seemed to lack these groups in an earlier request. */
+    private record Page(List<ListedHeader> headers, ByteString nextKey, boolean isRepeated) {}
+
+    private final Context context;
     private final int shard;
-    private final IntConsumer onFinished;
+    private final boolean comparesAllGroups;
     private final Map<Integer, List<ListedHeader>> repliesByMemberId = new HashMap<>();
     private final ArrayDeque<String> unsavedGroupIds = new ArrayDeque<>();
-
     private ByteString startKey;
+
     /** Present while its groups are being compared. */
     private @Nullable Page page;
 
@@ -50,14 +73,11 @@ final class ReleaseCheck {
     private long nextRequestNanos;
     private boolean isBusy;
 
-    /** {@code onFinished} gets {@code shard}. */
-    ReleaseCheck(
-            CopyContext context, HeaderCheckpoints checkpoints, ReplicaSaver saver, int shard, IntConsumer onFinished) {
+    /** Without {@code comparesAllGroups} the shard has lost no commit, so only groups that some site may have missed are compared. */
+    ReleaseCheck(Context context, int shard, boolean comparesAllGroups) {
         this.context = context;
-        this.checkpoints = checkpoints;
-        this.saver = saver;
         this.shard = shard;
-        this.onFinished = onFinished;
+        this.comparesAllGroups = comparesAllGroups;
         startKey = StoreKeys.createShardKey(shard);
     }
 
@@ -68,31 +88,31 @@ final class ReleaseCheck {
         }
         if (!unsavedGroupIds.isEmpty()) {
             saveNextGroup();
+        } else if (page != null && hasEnoughReplies()) {
+            comparePage(page);
         } else if (page != null) {
             requestHeaders(page);
         } else if (startKey.isEmpty()) {
-            onFinished.accept(shard);
-        } else if (!checkpoints.deferUnlessStored(
-                ResyncScope.getDefaultInstance(), context.getRecord(shard).getEpoch(), () -> {})) {
+            context.onFinished().accept(shard);
+        } else if (context.isStored().test(shard)) {
             isBusy = true;
-            long generation = ShardRecords.getGeneration(context.getRecord(shard));
             ByteString firstKey = startKey;
-            context.runtime().queryStore(snapshot -> readPage(snapshot, firstKey, generation), this::startPage);
+            context.runtime().queryStore(snapshot -> readPage(snapshot, firstKey), this::startPage);
         }
     }
 
-    /** A recovery or a forced start discards entries by design, so groups of an earlier generation are omitted. */
-    private Page readPage(StoreSnapshot snapshot, ByteString firstKey, long generation) {
+    private Page readPage(StoreSnapshot snapshot, ByteString firstKey) {
         List<ListedHeader> headers = new ArrayList<>();
         List<ByteString> keys = new ArrayList<>();
         snapshot.scanRange(Table.HEADERS, firstKey, StoreKeys.createShardKey(shard + 1), false, (key, value) -> {
             keys.add(key);
             GroupHeader header = StoredMessages.parseMessage(GroupHeader.parser(), value);
             String groupId = StoreKeys.parseGroupId(key);
-            if (header.getState().getShardGeneration() == generation
-                    && !ShardRecords.isSystemGroup(groupId)
+            boolean hasRows = !header.getLacksRows() && header.getCommitPosition() > 0;
+            if (!ShardRecords.isSystemGroup(groupId)
                     && (header.getStablePosition() < header.getCommitPosition()
-                            || (!header.getLacksRows() && header.getState().getAbsentSites() != 0))) {
+                            || (hasRows
+                                    && (comparesAllGroups || header.getState().getAbsentSites() != 0)))) {
                 headers.add(ListedHeader.newBuilder()
                         .setGroupId(groupId)
                         .setHeader(header)
@@ -101,7 +121,8 @@ final class ReleaseCheck {
             return headers.size() < MAX_PAGE_GROUPS && keys.size() < MAX_SCANNED_HEADERS;
         });
         boolean isLast = headers.size() < MAX_PAGE_GROUPS && keys.size() < MAX_SCANNED_HEADERS;
-        return new Page(headers, isLast ? ByteString.EMPTY : keys.getLast().concat(ByteString.copyFrom(new byte[1])));
+        return new Page(
+                headers, isLast ? ByteString.EMPTY : keys.getLast().concat(ByteString.copyFrom(new byte[1])), false);
     }
 
     private void startPage(Page read) {
@@ -109,7 +130,8 @@ final class ReleaseCheck {
         startKey = read.nextKey();
         page = read.headers().isEmpty() ? null : read;
         requestId = context.runtime().requestIds().allocateId();
-        nextRequestNanos = context.runtime().getNowNanos();
+        nextRequestNanos = context.runtime().getNowNanos()
+                + (read.isRepeated() ? context.runtime().intervals().getRetryNanos() : 0);
         repliesByMemberId.clear();
         advanceCheck();
     }
@@ -121,40 +143,84 @@ final class ReleaseCheck {
         }
         nextRequestNanos = nowNanos + context.runtime().intervals().leaseNanos();
         CopyRequest.Builder request = CopyRequest.newBuilder().setShard(shard).setRequestId(requestId);
-        compared.headers().forEach(listed -> request.getGetHeadersBuilder().addGroupIds(listed.getGroupId()));
-        ShardRecords.streamSourceIds(context.getRecord(shard))
+        compared.headers()
+                .forEach(listed -> request.getGetHeadersBuilder()
+                        .addGroupIds(listed.getGroupId())
+                        .addPoints(HistoryPoints.createPoint(listed.getHeader())));
+        listUnansweredSources().forEach(source -> context.sender().accept(source, request));
+    }
+
+    /** Another branch of the map may have given this node's member id to a source, so only its address identifies it. */
+    private List<Member> listUnansweredSources() {
+        return ShardRecords.streamCopySourceIds(getRecord())
                 .filter(memberId -> !repliesByMemberId.containsKey(memberId))
-                .forEach(memberId -> context.sendRequest(memberId, request));
+                .mapToObj(memberId -> Objects.requireNonNull(
+                        ShardRecords.findMemberById(context.shardMap().get(), memberId)))
+                .filter(source ->
+                        !source.getAddress().equals(context.runtime().settings().address()))
+                .toList();
+    }
+
+    /** Every majority without a backfill can rebuild the rows of each committed position. */
+    private boolean hasEnoughReplies() {
+        Shard record = getRecord();
+        return listUnansweredSources().isEmpty()
+                || (!record.getIsRecovering()
+                        && ShardRecords.countIntactSources(record, repliesByMemberId::containsKey)
+                                >= ShardRecords.getMajority(record));
+    }
+
+    private Shard getRecord() {
+        return context.shardMap().get().getShards(shard);
     }
 
     void handleReply(int memberId, CopyReply reply) {
-        if (page == null || reply.getRequestId() != requestId) {
-            return;
+        if (page != null && reply.getRequestId() == requestId) {
+            repliesByMemberId.put(memberId, reply.getHeaderPage().getHeadersList());
+            advanceCheck();
         }
-        repliesByMemberId.put(memberId, reply.getHeaderPage().getHeadersList());
-        Shard record = context.getRecord(shard);
-        if (ShardRecords.countSources(record, repliesByMemberId::containsKey) < ShardRecords.getMajority(record)) {
-            return;
-        }
-        for (int index = 0; index < page.headers().size(); index++) {
-            GroupHeader own = page.headers().get(index).getHeader();
-            if (own.getState().getShardGeneration() == ShardRecords.getGeneration(record)
-                    && isLost(own, index, repliesByMemberId.values())) {
-                unsavedGroupIds.add(page.headers().get(index).getGroupId());
-            }
-        }
-        page = null;
-        advanceCheck();
     }
 
-    /** Every majority has a log that reaches each committed position. */
-    private static boolean isLost(GroupHeader own, int index, Collection<List<ListedHeader>> replies) {
+    /** The sources answer at different times, so entries may have been trimmed after one's answer and before another's. */
+    private void comparePage(Page compared) {
+        List<ListedHeader> lostHeaders = IntStream.range(0, compared.headers().size())
+                .filter(index -> isLost(
+                        compared.headers().get(index).getHeader(),
+                        repliesByMemberId.values().stream()
+                                .map(reply -> reply.get(index).getHeader())
+                                .toList()))
+                .mapToObj(compared.headers()::get)
+                .toList();
+        if (compared.isRepeated()) {
+            lostHeaders.forEach(listed -> unsavedGroupIds.add(listed.getGroupId()));
+        }
+        startPage(new Page(compared.isRepeated() ? List.of() : lostHeaders, startKey, true));
+    }
+
+    /** Returns whether the sources with {@code headers} may lack a commit of {@code own}, in their rows and retained entries. */
+    static boolean isLost(GroupHeader own, List<GroupHeader> headers) {
         HistoryPoint ownPoint = HistoryPoints.createPoint(own);
-        List<GroupHeader> headers =
-                replies.stream().map(reply -> reply.get(index).getHeader()).toList();
-        return headers.stream().allMatch(header -> header.getLastPosition() < own.getCommitPosition())
-                || headers.stream()
-                        .anyMatch(header -> HistoryPoints.areInConflict(ownPoint, HistoryPoints.createPoint(header)));
+        if (headers.stream()
+                .anyMatch(header -> HistoryPoints.areInConflict(ownPoint, HistoryPoints.createPoint(header))
+                        || (HistoryPoints.hasLaterRecovery(header.getState(), own.getState())
+                                && header.getState().getLastRecovery().getRowsPosition() < own.getCommitPosition()))) {
+            // A source with the same state saves that itself, if its side is rejected.
+            return headers.stream()
+                    .noneMatch(header -> !header.getLacksRows()
+                            && HistoryPoints.createPoint(header).getHistoryId() == ownPoint.getHistoryId());
+        }
+        long heldPosition = headers.stream()
+                .filter(header -> !header.getLacksRows())
+                .mapToLong(GroupHeader::getCommitPosition)
+                .reduce(own.getLacksRows() ? own.getStablePosition() : 0, Math::max);
+        for (GroupHeader header : headers.stream()
+                .sorted(Comparator.comparingLong(GroupHeader::getStablePosition))
+                .toList()) {
+            if (header.getStablePosition() <= heldPosition) {
+                heldPosition = Math.max(heldPosition, header.getLastPosition());
+            }
+        }
+        return heldPosition < own.getCommitPosition();
     }
 
     private void saveNextGroup() {
@@ -162,7 +228,7 @@ final class ReleaseCheck {
         context.replicas()
                 .withReplica(
                         unsavedGroupIds.element(),
-                        replica -> saver.saveReleasedReplica(replica, isSaved -> {
+                        replica -> context.saver().saveReleasedReplica(replica, isSaved -> {
                             isBusy = false;
                             if (isSaved) {
                                 unsavedGroupIds.remove();

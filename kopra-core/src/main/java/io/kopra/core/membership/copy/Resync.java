@@ -4,6 +4,7 @@ import io.kopra.api.proto.Shard;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.membership.startup.LostRowsPolicy;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.NodeRecord;
@@ -36,6 +37,7 @@ public final class Resync {
     private final BitSet baselineShards;
     private final long runId;
     private final boolean isFirstRun;
+    private final boolean listsJoiners;
     private final IntPredicate isExempt;
     private final Supplier<LostRowsPolicy> lostRowsPolicy;
     private final Map<Integer, Summary> summariesByMemberId = new HashMap<>();
@@ -66,6 +68,8 @@ public final class Resync {
         baselineShards = BitSet.valueOf(baseline.getVotingShards().toByteArray());
         runId = nodeRecord.getRunsList().getLast().getRunId();
         isFirstRun = nodeRecord.getIncarnation() == 1;
+        listsJoiners = nodeRecord.getNeedsResetToken()
+                && ClusterVersions.getVersion(topology.getShardMap()) >= ClusterVersions.RELEASE_0_7;
         shards = ShardRecords.findReliedOnShards(topology.getShardMap(), nodeRecord, copier.getCopiedJoinEpochs());
         unsummarizedShards = (BitSet) shards.clone();
         unfinishedShards = (BitSet) shards.clone();
@@ -150,9 +154,16 @@ public final class Resync {
         return summary != null && summary.isDiskVerified();
     }
 
-    /** Returns the other members that hold their site's votes in the shard, without the exempt ones that are silent. */
+    /**
+     * Returns the other members that hold their site's votes in the shard, without the exempt ones that are silent. After a
+     * forced start, a joining member may have commits that all of those have lost, and would later fork the shard with them.
+     */
     IntStream streamSourceIds(int shard) {
-        return ShardRecords.streamSourceIds(getRecord(shard))
+        Shard record = getRecord(shard);
+        return IntStream.concat(
+                        ShardRecords.streamSourceIds(record),
+                        listsJoiners ? ShardRecords.streamJoinerIds(record) : IntStream.empty())
+                .distinct()
                 .filter(memberId -> memberId != topology.getMemberId())
                 .filter(memberId -> !isExempt.test(memberId) || !isSilent(memberId));
     }

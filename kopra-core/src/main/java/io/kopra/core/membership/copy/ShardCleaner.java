@@ -8,9 +8,11 @@ import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.fork.ReplicaSaver;
+import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.CopyReply;
+import io.kopra.core.proto.ResyncScope;
 import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.replica.ChangeListKind;
 import io.kopra.core.replica.RecoveredState;
@@ -20,10 +22,10 @@ import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,14 +33,12 @@ import org.jspecify.annotations.Nullable;
  * lists of removed members.
  */
 public final class ShardCleaner {
-    private static final int MAX_CHECKS = 32;
-
     private final NodeRuntime runtime;
     private final Topology topology;
     private final BatchWriter batches;
     private final ReplicaLog replicaLog;
 
-    private final IntFunction<ReleaseCheck> checkFactory;
+    private final ReleaseCheck.Context checkContext;
     private final Map<Integer, ReleaseCheck> checksByShard = new TreeMap<>();
     /** The released shards that may be deleted. */
     private final BitSet checkedShards = new BitSet();
@@ -49,6 +49,9 @@ public final class ShardCleaner {
     private final BitSet releasedShards = new BitSet();
     /** Durable. By shard, the generation of the data that this node has as a learner. A later one may have lost its commits. */
     private final Map<Integer, Long> learnedGenerations;
+
+    /** By shard, its generation when this process was last one of its sources. */
+    private final Map<Integer, Long> sourceGenerations = new HashMap<>();
 
     private boolean hasScannedStore;
     private boolean hasStoredShard;
@@ -61,7 +64,17 @@ public final class ShardCleaner {
         topology = context.topology();
         batches = context.batches();
         replicaLog = context.replicaLog();
-        checkFactory = shard -> new ReleaseCheck(context, checkpoints, saver, shard, this::finishCheck);
+        checkContext = new ReleaseCheck.Context(
+                runtime,
+                context.replicas(),
+                saver,
+                topology::getShardMap,
+                shard -> !checkpoints.deferUnlessStored(
+                        ResyncScope.getDefaultInstance(),
+                        context.getRecord(shard).getEpoch(),
+                        () -> {}),
+                (source, request) -> context.sendRequest(source.getMemberId(), request),
+                this::finishCheck);
         try (StoreSnapshot snapshot = runtime.environment().storage().acquireSnapshot()) {
             learnedGenerations = StoreKeys.readShardValues(snapshot, StoreKeys.LEARNED_GENERATIONS);
         }
@@ -103,6 +116,9 @@ public final class ShardCleaner {
         for (int shard = 0; shard < shardMap.getShardsCount(); shard++) {
             Shard record = shardMap.getShards(shard);
             updateLearnedGeneration(shard, record);
+            if (ShardRecords.getSourceId(record, topology.getSite()) == topology.getMemberId()) {
+                sourceGenerations.put(shard, ShardRecords.getGeneration(record));
+            }
             boolean isStored = (ShardRecords.isKeptBy(record, topology.getSite(), topology.getMemberId())
                             || ShardRecords.isLearner(record, topology.getMemberId()))
                     && isUsable(shard);
@@ -215,13 +231,17 @@ public final class ShardCleaner {
         }
     }
 
-    /** A learner's copy has no votes. */
+    /** A learner's copy has no votes, so only another generation can lack its commits. */
     private void startChecks() {
         releasedShards.stream().filter(shard -> !checkedShards.get(shard)).forEach(shard -> {
-            if (learnedGenerations.containsKey(shard)) {
+            boolean isLearned = learnedGenerations.containsKey(shard);
+            if (isLearned && (isUsable(shard) || !Runs.comparesBeforeDiscard(runtime))) {
                 checkedShards.set(shard);
-            } else if (checksByShard.size() < MAX_CHECKS) {
-                checksByShard.computeIfAbsent(shard, checkFactory::apply);
+            } else if (checksByShard.size() < ReleaseCheck.MAX_CHECKS) {
+                long generation =
+                        ShardRecords.getGeneration(topology.getShardMap().getShards(shard));
+                boolean comparesAllGroups = isLearned || sourceGenerations.getOrDefault(shard, 0L) != generation;
+                checksByShard.computeIfAbsent(shard, _ -> new ReleaseCheck(checkContext, shard, comparesAllGroups));
             }
         });
     }

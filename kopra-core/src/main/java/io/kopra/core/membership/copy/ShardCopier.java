@@ -213,9 +213,13 @@ public final class ShardCopier {
         forkedGroupIds.addAll(groupIds);
     }
 
+    /** Waits until every member that may hold the other side votes, and handles the probe. */
     private void reportForks() {
         for (String groupId : List.copyOf(forkedGroupIds)) {
-            if (getJoinEpoch(topology.computeShard(groupId)) == 0) {
+            Shard record = context.getRecord(topology.computeShard(groupId));
+            if (topology.isHistoryVerified()
+                    && !topology.getGenerationGate().blocksGroup(groupId)
+                    && ShardRecords.streamJoinerIds(record).findAny().isEmpty()) {
                 forkedGroupIds.remove(groupId);
                 context.replicas().withReplica(groupId, replica -> {
                     if (context.localVoter().findVoters(replica) != null) {

@@ -208,8 +208,9 @@ final class ShardCopy {
         if (reply.hasHeaderPage() && page == null) {
             boolean isVoter = ShardRecords.getVoterId(getRecord(), source.getSite()) == source.getMemberId();
             boolean isSource = ShardRecords.getSourceId(getRecord(), source.getSite()) == source.getMemberId();
-            boolean isRetained = resync != null && !isSource;
-            if (reply.getHeaderPage().getIsDiskVerified() && !isRetained && (recoveryEpoch == 0 || isSource)) {
+            boolean isRetained =
+                    resync != null && !isSource && getRecord().getMemberIds(source.getSite()) != source.getMemberId();
+            if (reply.getHeaderPage().getIsDiskVerified() && (isSource || (resync == null && recoveryEpoch == 0))) {
                 completeSites |= SiteSets.of(source.getSite());
             }
             // Thousands of listings may wait for a silent source, and the terms may be far larger than the headers.
@@ -336,7 +337,7 @@ final class ShardCopy {
             if (resync != null && current.needsRepeatedResync()) {
                 resync.requireRepeat();
             }
-            if (joinEpoch != 0) {
+            if (!isPass()) {
                 copier.recordForks(current.listForkedGroupIds());
             }
             releasePage();

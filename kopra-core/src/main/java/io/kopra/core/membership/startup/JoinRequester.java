@@ -37,12 +37,23 @@ public final class JoinRequester {
 
     private long applyAfterNanos;
     private long nextRequestNanos;
+    private boolean isAdmissionHeld;
 
     public JoinRequester(NodeRuntime runtime, BiConsumer<ShardMap, Member> onAdmitted) {
         this.runtime = runtime;
         this.onAdmitted = onAdmitted;
         sender = new DirectSender(runtime, ShardRecords.NO_MEMBER);
         token = Runs.drawToken(runtime);
+    }
+
+    /** Makes this the requester of a node that still has its data. It answers as an empty node, and only follows the map. */
+    public void holdAdmission(ShardMap knownMap) {
+        shardMap = knownMap;
+        isAdmissionHeld = true;
+    }
+
+    public ShardMap getShardMap() {
+        return shardMap;
     }
 
     public String describeWait() {
@@ -101,7 +112,9 @@ public final class JoinRequester {
                 shardMap,
                 Handshake.newBuilder()
                         .setProgressQuery(ProgressQuery.newBuilder().setMemberId(memberId)));
-        if (member == null || (shardMap.getVersion() == 1 && runtime.getNowNanos() < applyAfterNanos)) {
+        if (member == null
+                || isAdmissionHeld
+                || (shardMap.getVersion() == 1 && runtime.getNowNanos() < applyAfterNanos)) {
             return;
         }
         AdmissionRequest.Builder request = AdmissionRequest.newBuilder()

@@ -21,6 +21,7 @@ import io.kopra.core.wire.AttachedMaps;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
@@ -49,13 +50,17 @@ public final class RollbackGuard {
     private final Set<Integer> abandonedIds;
     private final boolean hasOverruledLoss;
     private final IntConsumer onRestart;
+    private final Consumer<String> onLoss;
     private final Supplier<FallbackState> fallbackState;
     private final Map<Integer, Challenge> challengesByMemberId = new HashMap<>();
 
     /** By skipped member, when it first reported a loss on this disk from its resync. */
     private final Map<Integer, Long> blockedNanosByMemberId = new HashMap<>();
 
-    /** {@code onRestart} gets the id of a starting member before this node first answers it. */
+    /**
+     * @param onRestart gets the id of a starting member before this node first answers it
+     * @param onLoss gets a peer's proof that this disk has lost votes. The node must handle no further message.
+     */
     public RollbackGuard(
             NodeRuntime runtime,
             Topology topology,
@@ -65,6 +70,7 @@ public final class RollbackGuard {
             PeerRecords peerRecords,
             StartupCheck check,
             IntConsumer onRestart,
+            Consumer<String> onLoss,
             Supplier<FallbackState> fallbackState) {
         this.runtime = runtime;
         this.topology = topology;
@@ -75,6 +81,7 @@ public final class RollbackGuard {
         abandonedIds = check.getAbandonedIds();
         hasOverruledLoss = check.hasOverruledLoss();
         this.onRestart = onRestart;
+        this.onLoss = onLoss;
         this.fallbackState = fallbackState;
         sender = new DirectSender(runtime, nodeRecord.getMemberId());
     }
@@ -116,7 +123,7 @@ public final class RollbackGuard {
             case PROGRESS_QUERY -> handleQuery(frame, handshake.getProgressQuery());
             case PROGRESS_REPORT -> handleReport(frame, handshake.getProgressReport());
             case CONFIRMED_PROGRESS -> handleConfirmation(frame, handshake.getConfirmedProgress());
-            case ADMISSION_REQUEST, EPOCH_REQUEST, KIND_NOT_SET -> {}
+            default -> {}
         }
     }
 
@@ -215,7 +222,7 @@ public final class RollbackGuard {
     /** A resync makes up for lost votes, but a node with a sync watermark has voted without one. */
     private void reportLoss(String loss) {
         String risk = ". This node may have voted since, so acknowledged commits may be lost";
-        runtime.environment().dataLossHandler().accept(nodeRecord.hasResyncBaseline() ? loss : loss + risk);
+        onLoss.accept(nodeRecord.hasResyncBaseline() ? loss : loss + risk);
     }
 
     private boolean isFromAdmittedRun(Frame frame) {
@@ -284,8 +291,7 @@ public final class RollbackGuard {
 
     private ProgressReport.Builder createReport(int memberId) {
         Challenge challenge = challengesByMemberId.get(memberId);
-        return ProgressReport.newBuilder()
-                .setRecord(PeerRecords.getRequiredProgress(peerRecords.getRecord(memberId)))
+        return Runs.createReport(peerRecords.getRecord(memberId))
                 .setNonce(challenge == null ? 0 : challenge.nonce())
                 .setSenderRunId(getRunId())
                 .setHasOldDisk(hasOverruledLoss && !topology.isDiskVerified())

@@ -3,17 +3,23 @@ package io.kopra.core.membership.startup;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.SyncWatermark;
 import io.kopra.core.fork.SavedCopies;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.MapConflicts;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.PeerRecord;
+import io.kopra.core.proto.PendingDiscard;
+import io.kopra.core.proto.ProgressReport;
 import io.kopra.core.proto.Run;
+import io.kopra.core.proto.SavedCopyRecord;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +94,17 @@ public final class Runs {
         return index >= 0 || runIds.size() == MAX_RUNS ? WatermarkResult.UNKNOWN : WatermarkResult.BEHIND;
     }
 
+    static boolean hasRun(NodeRecord own, long runId) {
+        return own.getRunsList().stream().anyMatch(run -> run.getRunId() == runId);
+    }
+
+    /** Returns a report with the progress that the disk of the member in {@code seen} must hold. */
+    static ProgressReport.Builder createReport(PeerRecord seen) {
+        return ProgressReport.newBuilder()
+                .setRecord(PeerRecords.getRequiredProgress(seen))
+                .setResyncingRunId(seen.hasPreResyncRecord() ? seen.getRunId() : 0);
+    }
+
     static PeerRecord findPeerRecord(NodeRecord own, int memberId) {
         return own.getPeersList().stream()
                 .filter(record -> record.getMemberId() == memberId)
@@ -129,14 +146,32 @@ public final class Runs {
         return null;
     }
 
-    /** Passes {@code loss}, a result of {@link #findLossInMap}, to the host. */
-    public static void reportLossInMap(
+    /** {@code loss} is a result of {@link #findLossInMap}. */
+    public static PendingDiscard createDiscard(
             NodeRuntime runtime, NodeRecord own, ShardMap previous, ShardMap next, String loss) {
-        if (isDataRedundant(own, previous, next)
-                && SavedCopies.readRecords(runtime).isEmpty()) {
-            runtime.environment().dataLossHandler().handleRemoval(loss);
+        // A power loss starts a generation too. Only a comparison shows that it was no rollback.
+        ToLongFunction<Shard> getLossToken =
+                comparesBeforeDiscard(runtime) ? Shard::getResetToken : ShardRecords::getGeneration;
+        return PendingDiscard.newBuilder()
+                .setReason(loss)
+                .setShardMap(next)
+                .setIsRedundant(isDataRedundant(own, previous, next, getLossToken))
+                .build();
+    }
+
+    /** Returns whether the members answer the requests with which a node compares its disk before it discards that. */
+    public static boolean comparesBeforeDiscard(NodeRuntime runtime) {
+        return runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7);
+    }
+
+    /** Has the host delete the data, or set it aside. */
+    public static void discardData(NodeRuntime runtime, PendingDiscard discard) {
+        if (discard.getIsRedundant()
+                && SavedCopies.readRecords(runtime).stream()
+                        .allMatch(record -> record.getStage() == SavedCopyRecord.Stage.RETAINED)) {
+            runtime.environment().dataLossHandler().handleRemoval(discard.getReason());
         } else {
-            runtime.environment().dataLossHandler().accept(loss);
+            runtime.environment().dataLossHandler().accept(discard.getReason());
         }
     }
 
@@ -145,7 +180,8 @@ public final class Runs {
      * majority, after a force-start that skipped it, or at an address that is still a member's, an operator may need this disk.
      * The voters of another branch of the map have not copied this member's shards.
      */
-    static boolean isDataRedundant(NodeRecord own, ShardMap previous, ShardMap next) {
+    static boolean isDataRedundant(
+            NodeRecord own, ShardMap previous, ShardMap next, ToLongFunction<Shard> getLossToken) {
         Member member = ShardRecords.findMemberById(previous, own.getMemberId());
         return member != null
                 && !member.getIsAbandoned()
@@ -165,8 +201,8 @@ public final class Runs {
                                         && ShardRecords.findBackfill(next.getShards(shard), own.getSite()) == null
                                         && !previous.getShards(shard).getIsRecovering()
                                         && !next.getShards(shard).getIsRecovering()
-                                        && ShardRecords.getGeneration(next.getShards(shard))
-                                                == ShardRecords.getGeneration(previous.getShards(shard)));
+                                        && getLossToken.applyAsLong(next.getShards(shard))
+                                                == getLossToken.applyAsLong(previous.getShards(shard)));
     }
 
     private static boolean hasJoined(NodeRecord own, Shard before, Shard after) {

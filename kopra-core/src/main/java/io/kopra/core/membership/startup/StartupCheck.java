@@ -5,7 +5,6 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.DirectSender;
-import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.SyncWatermark;
 import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.MapBranches;
@@ -17,6 +16,7 @@ import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.NodeRecord;
+import io.kopra.core.proto.PendingDiscard;
 import io.kopra.core.proto.ProgressQuery;
 import io.kopra.core.proto.ProgressReport;
 import io.kopra.core.proto.ResyncBaseline;
@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -57,8 +58,8 @@ public final class StartupCheck {
     private final ShardMap diskShardMap;
     private final Map<Integer, Long> copiedJoinEpochs;
     private final long lastSequence;
-    private final boolean isDiskProven;
     private final Runnable onPassed;
+    private final Consumer<PendingDiscard> onDiscard;
     private final DirectSender sender;
     private final long runId;
     private final long startNanos;
@@ -75,6 +76,8 @@ public final class StartupCheck {
     /** A peer's proof that this disk is behind, while the other voters cannot rebuild it. */
     private @Nullable String provenLoss;
 
+    private long proofNanos;
+    private boolean isDiskProven;
     private NodeRecord nodeRecord;
     private ShardMap shardMap;
     private Set<Shard> storedShards = Set.of();
@@ -104,7 +107,9 @@ public final class StartupCheck {
             ShardMap shardMap,
             RecoveredState recovered,
             boolean isNewMember,
-            Runnable onPassed) {
+            Runnable onPassed,
+            Consumer<PendingDiscard> onDiscard) {
+        this.onDiscard = onDiscard;
         this.runtime = runtime;
         this.nodeRecord = nodeRecord;
         this.shardMap = shardMap;
@@ -128,6 +133,9 @@ public final class StartupCheck {
         runId = Runs.drawToken(runtime);
         startNanos = runtime.getNowNanos();
         adoptShardMap(shardMap);
+        if (!nodeRecord.getProvenLoss().isEmpty()) {
+            recordProvenLoss(nodeRecord.getProvenLoss());
+        }
         runtime.timers().scheduleAfter(0, this::repeatQueries);
     }
 
@@ -148,6 +156,7 @@ public final class StartupCheck {
     /** Returns the record of the next incarnation, which has a baseline if it must resync before it votes. */
     public NodeRecord createNextRecord() {
         NodeRecord.Builder next = Runs.startRun(nodeRecord, lastSequence, runId)
+                .clearProvenLoss()
                 .setMaxLeaseNanos(Math.max(
                         nodeRecord.getMaxLeaseNanos(), runtime.intervals().leaseNanos()))
                 .setNeedsGeneration(nodeRecord.getNeedsGeneration() || undoesField(Shard::getGeneration))
@@ -228,7 +237,16 @@ public final class StartupCheck {
     public void skipLostMembers(List<Integer> memberIds) {
         long delayNanos =
                 startNanos + SUCCESSOR_WAIT_LEASES * runtime.intervals().leaseNanos() - runtime.getNowNanos();
-        runtime.timers().scheduleAfter(Math.max(0, delayNanos), () -> skipMembers(memberIds));
+        runtime.timers().scheduleAfter(Math.max(0, delayNanos), () -> {
+            skipMembers(memberIds);
+            // The lost members cannot rebuild an old disk, and it may have rows that no other survivor has.
+            if (provenLoss != null
+                    && !isFinished
+                    && storedShards.stream()
+                            .anyMatch(shard -> ShardRecords.countSources(shard, memberIds::contains) > 0)) {
+                forceStart(List.of());
+            }
+        });
     }
 
     private void skipMembers(List<Integer> memberIds) {
@@ -260,7 +278,7 @@ public final class StartupCheck {
         return !isFinished;
     }
 
-    boolean hasOverruledLoss() {
+    public boolean hasOverruledLoss() {
         return !overruledIds.isEmpty();
     }
 
@@ -344,20 +362,23 @@ public final class StartupCheck {
             Handshake handshake = message.getHandshake();
             if (handshake.hasProgressQuery()) {
                 ProgressQuery query = handshake.getProgressQuery();
+                if (query.getIsRolledBack()) {
+                    nodeRecord = nodeRecord.toBuilder()
+                            .setPeerRollbackMillis(runtime.environment().clock().getWallMillis())
+                            .build();
+                }
                 if (query.getDiscardsRecord() && !isFinished && !hasConflict) {
                     discardPeerRecords(List.of(query.getMemberId()));
                 }
                 sender.sendReport(
                         frame,
                         shardMap,
-                        ProgressReport.newBuilder()
+                        Runs.createReport(Runs.findPeerRecord(nodeRecord, query.getMemberId()))
                                 .setQuery(query)
                                 .setFallbackState(fallbackState)
                                 .setHasNeverRun(nodeRecord.getIncarnation() == 0)
                                 .setAwaitsAnswer(listSilentPeers().stream()
-                                        .anyMatch(peer -> peer.getMemberId() == query.getMemberId()))
-                                .setRecord(PeerRecords.getRequiredProgress(
-                                        Runs.findPeerRecord(nodeRecord, query.getMemberId()))));
+                                        .anyMatch(peer -> peer.getMemberId() == query.getMemberId())));
             } else if (handshake.hasProgressReport() && !isFinished && !hasConflict) {
                 handleReport(frame, handshake.getProgressReport());
             }
@@ -367,6 +388,12 @@ public final class StartupCheck {
     private void handleReport(Frame frame, ProgressReport report) {
         String loss = Runs.findLoss(nodeRecord, lastSequence, report.getRecord(), frame.getSenderAddress());
         if (loss == null) {
+            if (report.getRecord().getMemberId() == getMemberId()
+                    && report.getResyncingRunId() != 0
+                    && !Runs.hasRun(nodeRecord, report.getResyncingRunId())) {
+                // That incarnation ran on another host, and may have voted with peers that have not answered.
+                discardWatermark();
+            }
             addReport(frame, report);
             passIfComplete();
         } else if (!overruledIds.contains(frame.getSenderMemberId())
@@ -374,23 +401,38 @@ public final class StartupCheck {
                         shardMap, nodeRecord, frame.getSenderMemberId(), frame.getShardMapVersion())) {
             contradictions.addMember(frame.getSenderMemberId());
             if (!report.getAwaitsAnswer() || contradictions.formMajorities(storedShards)) {
-                provenLoss = loss;
+                recordProvenLoss(loss);
                 passIfComplete();
             }
         }
     }
 
-    /**
-     * A disk with an intact watermark is from a snapshot of memory, and may have voted since. A resync does not list a joining
-     * member, whose copy of the lost history would later fork the shard.
-     */
+    private void recordProvenLoss(String loss) {
+        if (provenLoss == null) {
+            provenLoss = loss;
+            proofNanos = runtime.getNowNanos();
+            discardWatermark();
+        }
+    }
+
+    /** The watermark is from a snapshot of memory, or from before the disk ran on another host. */
+    private void discardWatermark() {
+        if (isDiskProven) {
+            isDiskProven = false;
+            runtime.environment().syncWatermark().eraseWatermark();
+            selectShards(shardMap);
+        }
+    }
+
+    /** Returns whether the other sources can rebuild this disk. Before cluster version 3, no peer's proof can be overruled. */
     private boolean mustSetDataAside() {
-        return isDiskProven
-                || storedShards.stream()
-                        .flatMapToInt(ShardRecords::streamJoinerIds)
-                        .anyMatch(contradictions.getMemberIds()::contains)
-                || !runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)
-                || storedShards.stream()
+        if (!runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)) {
+            return true;
+        }
+        // The peers must first hear of the rollback. Those that have served with this node may be about to get a proof
+        // too.
+        return runtime.getNowNanos() - proofNanos >= runtime.intervals().leaseNanos()
+                && storedShards.stream()
                         .filter(shard -> ShardRecords.getSourceId(shard, nodeRecord.getSite()) == getMemberId())
                         .allMatch(shard -> ShardRecords.countIntactSources(
                                         shard,
@@ -443,9 +485,7 @@ public final class StartupCheck {
         ShardMap previous = shardMap;
         selectShards(newShardMap);
         if (loss != null) {
-            isFinished = true;
-            stopQueries();
-            Runs.reportLossInMap(runtime, nodeRecord, previous, newShardMap, loss);
+            discardData(Runs.createDiscard(runtime, nodeRecord, previous, newShardMap, loss));
         } else {
             discardPeerRecords(ShardRecords.listUnrelatedMemberIds(previous, newShardMap, nodeRecord));
         }
@@ -478,10 +518,10 @@ public final class StartupCheck {
         }
     }
 
-    private void reportLoss(String reason) {
+    private void discardData(PendingDiscard discard) {
         isFinished = true;
         stopQueries();
-        runtime.environment().dataLossHandler().accept(reason);
+        onDiscard.accept(discard);
     }
 
     /** Peers that have answered are asked again, since they may have been verified or have a newer map by now. */
@@ -499,6 +539,7 @@ public final class StartupCheck {
                     .setRunId(runId)
                     .setMemberId(getMemberId())
                     .setReceiverMemberId(peer.getMemberId())
+                    .setIsRolledBack(provenLoss != null)
                     .setDiscardsRecord(
                             overruledIds.contains(peer.getMemberId()) && !reports.hasReport(peer.getMemberId()));
             sender.sendHandshake(
@@ -539,7 +580,10 @@ public final class StartupCheck {
 
     private void passIfComplete() {
         if (!isFinished && provenLoss != null && mustSetDataAside()) {
-            reportLoss(provenLoss);
+            discardData(PendingDiscard.newBuilder()
+                    .setReason(provenLoss)
+                    .setShardMap(shardMap)
+                    .build());
         }
         if (isFinished || provenLoss != null || hasUnrecoverableLoss || hasOtherAddress()) {
             return;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.PeerRecord;
 import io.kopra.core.proto.Run;
@@ -79,8 +80,8 @@ class RunsTest {
             next.getShardsBuilder(0).setJoiningSites(1).addJoinsBuilder().setEpoch(3);
         }
 
-        assertThat(Runs.isDataRedundant(OWN_RECORD, previous, next.build())).isEqualTo(expected);
-        assertThat(Runs.isDataRedundant(OWN_RECORD, previous, previous)).isFalse();
+        assertThat(isDataRedundant(OWN_RECORD, previous, next.build())).isEqualTo(expected);
+        assertThat(isDataRedundant(OWN_RECORD, previous, previous)).isFalse();
     }
 
     @ParameterizedTest
@@ -111,7 +112,7 @@ class RunsTest {
                 .setLastMemberId(lastMemberId)
                 .build();
 
-        assertThat(Runs.isDataRedundant(OWN_RECORD.toBuilder().setMemberId(5).build(), previous, next))
+        assertThat(isDataRedundant(OWN_RECORD.toBuilder().setMemberId(5).build(), previous, next))
                 .isEqualTo(expected);
     }
 
@@ -132,7 +133,7 @@ class RunsTest {
                 .addShards(Shard.newBuilder().addMemberIds(2).setRecoveryCount(1))
                 .build();
 
-        assertThat(Runs.isDataRedundant(OWN_RECORD, previous, next)).isEqualTo(expected);
+        assertThat(isDataRedundant(OWN_RECORD, previous, next)).isEqualTo(expected);
     }
 
     @Test
@@ -147,6 +148,10 @@ class RunsTest {
                 .addShards(Shard.newBuilder().addMemberIds(2))
                 .build();
 
-        assertThat(Runs.isDataRedundant(OWN_RECORD, previous, next)).isFalse();
+        assertThat(isDataRedundant(OWN_RECORD, previous, next)).isFalse();
+    }
+
+    private static boolean isDataRedundant(NodeRecord own, ShardMap previous, ShardMap next) {
+        return Runs.isDataRedundant(own, previous, next, ShardRecords::getGeneration);
     }
 }

@@ -32,18 +32,26 @@ final class DiscardChecker {
     }
 
     /**
-     * Returns what the product keeps or saves of {@code replicas} after a loss: no uncommitted entries, which any higher ballot
+     * Returns what cluster version 2 keeps or saves of {@code replicas} after a loss: no uncommitted entries, which any higher ballot
      * overwrites, and only rows if none of those reach {@code stablePosition}.
      */
     static List<VoterImage> removeExemptEntries(Collection<VoterImage> replicas, long stablePosition) {
         boolean hasStableRows = stablePosition == 0
                 || replicas.stream().anyMatch(replica -> replica.hasRows && replica.commitPosition >= stablePosition);
-        List<VoterImage> images = replicas.stream()
+        return removeTails(replicas.stream()
                 .filter(replica -> hasStableRows || replica.hasRows)
-                .map(VoterImage::copyImage)
-                .toList();
+                .toList());
+    }
+
+    static List<VoterImage> removeTails(Collection<VoterImage> replicas) {
+        List<VoterImage> images = replicas.stream().map(VoterImage::copyImage).toList();
         images.forEach(image -> image.tail.clear());
         return images;
+    }
+
+    /** For the system group, when an operator selects one of two maps. The checks of the maps then decide which must remain. */
+    void excuseAllEntries() {
+        destroyedNodes.addAll(tree.collectNodes());
     }
 
     /** A fault has put an earlier disk back, so the entries that only {@code replicasAfter} can rebuild are no longer excused. */

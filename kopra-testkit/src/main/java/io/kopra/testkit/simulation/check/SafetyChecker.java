@@ -75,7 +75,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     private final GrantTracker grantTracker;
     private final NoticeExpander expander;
     private final ActionRegistry registry;
-    private final BooleanSupplier countsAllDisks;
+    private final boolean countsAllDisks;
+    private final BooleanSupplier countsTails;
     private final TermChecker termChecker = new TermChecker();
     private final RequestIdChecker requestIdChecker = new RequestIdChecker();
     private final ChangeListChecker changeListChecker = new ChangeListChecker(
@@ -102,7 +103,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                 .toList();
         this.resetsByShard = epochsByShard.stream().map(_ -> new ShardResets()).toList();
         this.registry = registry;
-        this.countsAllDisks = cluster::countsAllDisks;
+        this.countsAllDisks = cluster.countsAllDisks();
+        this.countsTails = cluster::countsTails;
         this.timerChecker = new TimerChecker(() -> computeMajorityMillis(cluster));
     }
 
@@ -223,6 +225,9 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                     .forEach(ShardResets::recordUndeclaredLoss);
         }
         removeLostRecords();
+        if (loss.cause() == PermittedLoss.Cause.MAP_SELECTION) {
+            getChecks(ShardRecords.SYSTEM_GROUP_ID).discards.excuseAllEntries();
+        }
         for (GroupChecks checks : listChecks(loss.shard())) {
             checks.consensus.permitLoss(loss);
             checks.history.recordPermittedLoss();
@@ -271,8 +276,12 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         replicasBefore.forEach((groupId, replicas) -> {
             GroupChecks checks = getChecks(groupId);
             Map<Integer, VoterImage> replicasAfter = checks.consensus.collectReplicas();
-            if (countsAllDisks.getAsBoolean()) {
-                checks.discards.recordDestruction(replicas.values(), replicasAfter.values());
+            if (countsAllDisks) {
+                checks.discards.recordDestruction(
+                        replicas.values(),
+                        countsTails.getAsBoolean()
+                                ? replicasAfter.values()
+                                : DiscardChecker.removeTails(replicasAfter.values()));
                 return;
             }
             Shard record = getEpochs(groupId).getAdoptedRecord(memberId);

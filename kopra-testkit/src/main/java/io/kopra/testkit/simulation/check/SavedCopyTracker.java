@@ -20,9 +20,9 @@ import java.util.Map;
 final class SavedCopyTracker {
     record Copy(boolean hasAllRows, List<SavedPage> pages) {}
 
-    private record HeldRecord(int memberId, SavedCopyRecord record) {}
+    private record CopyKey(int memberId, long copyId) {}
 
-    private final Map<Long, HeldRecord> recordsByCopyId = new HashMap<>();
+    private final Map<CopyKey, SavedCopyRecord> records = new HashMap<>();
     private final ListMultimap<Long, SavedPage> pagesByCopyId = ArrayListMultimap.create();
 
     void recordDurableBatch(int memberId, WalBatch batch) {
@@ -32,23 +32,22 @@ final class SavedCopyTracker {
                 pagesByCopyId.put(decodeCopyId(key), StoredMessages.parseMessage(SavedPage.parser(), write.getValue()));
             } else if (hasPrefixAndIds(key, StoreKeys.SAVED_COPIES, 1) && write.hasValue()) {
                 SavedCopyRecord record = StoredMessages.parseMessage(SavedCopyRecord.parser(), write.getValue());
-                recordsByCopyId.put(decodeCopyId(key), new HeldRecord(memberId, record));
+                records.put(new CopyKey(memberId, decodeCopyId(key)), record);
             } else if (hasPrefixAndIds(key, StoreKeys.SAVED_COPIES, 1)) {
-                recordsByCopyId.computeIfPresent(
-                        decodeCopyId(key),
-                        (_, held) -> held.record.getStage() == SavedCopyRecord.Stage.REPORTED ? held : null);
+                records.computeIfPresent(
+                        new CopyKey(memberId, decodeCopyId(key)),
+                        (_, record) -> record.getStage() == SavedCopyRecord.Stage.REPORTED ? record : null);
             }
         }
     }
 
     /** The member has set its disk aside or deleted it, by its own decision. */
     void removeCopies(int memberId) {
-        recordsByCopyId.values().removeIf(held -> held.memberId == memberId);
+        records.keySet().removeIf(key -> key.memberId == memberId);
     }
 
     List<Copy> listCopies(String groupId) {
-        return recordsByCopyId.values().stream()
-                .map(HeldRecord::record)
+        return records.values().stream()
                 .filter(record -> record.getCopy().getGroupId().equals(groupId)
                         && (record.getStage() == SavedCopyRecord.Stage.REPORTED
                                 || record.getStage() == SavedCopyRecord.Stage.UNCONFIRMED))

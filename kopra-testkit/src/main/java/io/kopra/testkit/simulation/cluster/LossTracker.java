@@ -5,6 +5,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.membership.ShardMaps;
@@ -21,6 +22,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Derives each {@link PermittedLoss} from the injected disk faults and the operator's commands. A node causes one only by a {@link WipeCause#EXCUSED_SET_ASIDE}. */
 final class LossTracker {
@@ -56,7 +58,7 @@ final class LossTracker {
     /** Called before {@code machine} handles {@code change}. */
     void recordCommand(Machine machine, MembershipChange change) {
         MachineData data = machine.getData();
-        if (change.hasForceStart()) {
+        if (change.hasForceStart() || (change.hasDeclareLost() && keepsOldData(machine))) {
             requestResets(data);
             data.getShardMap().getMembersList().stream()
                     .map(Member::getMemberId)
@@ -64,10 +66,16 @@ final class LossTracker {
                     .forEach(skippableIds::add);
             visitShards(data.getShardMap(), data.getMemberId(), (shard, record) -> {
                 if (ShardRecords.countSources(record, this::holdsAllVotes) < record.getMemberIdsCount()) {
-                    permitLoss(Cause.FORCED_START, shard, record, listRunnableMajorities(record, data.getMemberId()));
+                    // The resync lists the joining members too, whose stable position may show that the rows are lost.
+                    List<Set<Integer>> survivorSets = listRunnableMajorities(record, data.getMemberId()).stream()
+                            .flatMap(ids -> Stream.of(ids, Sets.union(ids, collectJoinerIds(record))))
+                            .distinct()
+                            .toList();
+                    permitLoss(Cause.FORCED_START, shard, record, survivorSets);
                 }
             });
-        } else if (change.hasSelectMap()) {
+        }
+        if (change.hasSelectMap()) {
             ShardMap ownMap = machine.getShardMap();
             boolean hasConflict = ownMap != null && MapConflicts.haveConflict(ownMap, change.getSelectMap());
             if (hasConflict) {
@@ -82,6 +90,10 @@ final class LossTracker {
                                         .equals(collectSourceIds(
                                                 data.getShardMap().getShards(shard))))) {
                     permitLoss(Cause.MAP_SELECTION, shard, record, List.of(collectSourceIds(record)));
+                    Set<Integer> joinerIds = collectJoinerIds(record);
+                    if (!joinerIds.isEmpty()) {
+                        permitLoss(Cause.MAP_SELECTION_WITH_JOINER, shard, record, List.of(joinerIds));
+                    }
                 }
             }
         } else if (change.hasDeclareRollback()) {
@@ -101,6 +113,12 @@ final class LossTracker {
                 permitRecovery(shard, record.toBuilder().setIsRecovering(true).build());
             }
         }
+    }
+
+    /** {@code recover} forces the start of such a node. */
+    private static boolean keepsOldData(Machine machine) {
+        NodeStatus status = machine.getStatus();
+        return status != null && status.getWaitingReason().contains("keeps its old data");
     }
 
     /** Called when {@code next} has replaced {@code previous} as the latest map. */
@@ -256,6 +274,10 @@ final class LossTracker {
 
     private static Set<Integer> collectSourceIds(Shard record) {
         return ShardRecords.streamCopySourceIds(record).boxed().collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static Set<Integer> collectJoinerIds(Shard record) {
+        return ShardRecords.streamJoinerIds(record).boxed().collect(Collectors.toCollection(TreeSet::new));
     }
 
     private boolean isRecovering(Shard record) {

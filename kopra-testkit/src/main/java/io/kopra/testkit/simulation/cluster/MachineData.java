@@ -70,6 +70,7 @@ public final class MachineData {
 
     private boolean isRestoredWithMemory;
     private boolean mayBeEvicted;
+    private boolean isDeleted;
     /** An operator has selected a map that conflicts with the one on this disk. */
     private boolean isGivenUp;
 
@@ -136,6 +137,11 @@ public final class MachineData {
 
     void recordObservedSync(long sequence) {
         observedSequence = sequence;
+    }
+
+    /** Returns whether the node has ever deleted its data, as a removed member. */
+    public boolean isDeleted() {
+        return isDeleted;
     }
 
     public boolean isIntact() {
@@ -331,6 +337,7 @@ public final class MachineData {
 
     /** Deletes the data of a removed member and restarts the node, as the server does. */
     void handleRemoval(String reason) {
+        isDeleted = true;
         discardData(WipeCause.DELETION, "deletes its data", reason);
     }
 

@@ -9,6 +9,7 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SupportedVersions;
 import io.kopra.core.proto.Frame;
@@ -37,7 +38,7 @@ public final class SimulatedCluster {
     private final LossTracker lossTracker = new LossTracker(this);
     private final Set<Machine> retiringMachines = new HashSet<>();
     private long jobDelayNanos;
-    private boolean countsAllDisks;
+    private boolean countsTails;
 
     public SimulatedCluster(ClusterSettings settings, SeededRandom random) {
         this(settings, random, SupportedVersions.BUILD);
@@ -115,16 +116,21 @@ public final class SimulatedCluster {
         });
     }
 
-    /**
-     * Sets whether the checks also require what known issues lose: the data of a {@link WipeCause#EXCUSED_SET_ASIDE}, the
-     * copy of a member that is no source of the shard, and entries that only a tail holds, or only a log whose stable rows are lost.
-     */
-    public void setCountsAllDisks(boolean countsAllDisks) {
-        this.countsAllDisks = countsAllDisks;
+    /** Sets whether the checks also require the commits that a fault has left only in tails, which any election may overwrite. */
+    public void setCountsTails(boolean countsTails) {
+        this.countsTails = countsTails;
     }
 
+    public boolean countsTails() {
+        return countsTails;
+    }
+
+    /**
+     * Returns whether the checks require the commits on a disk that its node sets aside, in the copy of a member that is no source, and in
+     * a log whose stable rows are lost. Nodes save those only from cluster version 3.
+     */
     public boolean countsAllDisks() {
-        return countsAllDisks;
+        return initialBuild.highest() >= ClusterVersions.RELEASE_0_7;
     }
 
     public SupportedVersions getInitialBuild() {

@@ -6,7 +6,7 @@ public enum WipeCause {
     FAULT,
     /** The node sets its data aside because an operator's command has given it up. */
     COMMAND,
-    /** The node sets aside a disk that a fault has rolled back. That loses its rows, a known issue, and is excused like a fault unless {@link SimulatedCluster#setCountsAllDisks} is on. */
+    /** The node sets aside a disk that a fault has rolled back. Before cluster version 3 that loses its rows, and is excused like a fault. */
     EXCUSED_SET_ASIDE,
     /** The node sets its data aside by its own decision. That data counts as a survivor. */
     SET_ASIDE,

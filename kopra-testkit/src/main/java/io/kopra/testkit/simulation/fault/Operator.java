@@ -70,6 +70,7 @@ public final class Operator {
 
     private void forceStart(Machine machine) {
         cluster.getObserver().onNotice("The operator forces the start of " + machine);
+        forcedOldMachines.add(machine);
         cluster.getMachines().forEach(other -> other.getData().allowEviction());
         machine.changeMembership(
                 MembershipChange.newBuilder().setForceStart(true).build(), _ -> {});

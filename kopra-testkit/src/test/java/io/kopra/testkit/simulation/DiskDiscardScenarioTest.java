@@ -1,0 +1,257 @@
+package io.kopra.testkit.simulation;
+
+import static io.kopra.testkit.simulation.ScriptedCluster.A;
+import static io.kopra.testkit.simulation.ScriptedCluster.B;
+import static io.kopra.testkit.simulation.ScriptedCluster.C;
+import static io.kopra.testkit.simulation.ScriptedCluster.D;
+import static io.kopra.testkit.simulation.ScriptedCluster.E;
+import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
+import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.api.proto.ListGroupsRequest;
+import io.kopra.api.proto.ListGroupsResponse;
+import io.kopra.api.proto.LostMembers;
+import io.kopra.api.proto.MembershipChange;
+import io.kopra.api.proto.NodeState;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.core.model.ShardRecords;
+import io.kopra.core.proto.Frame;
+import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.MachineData;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node gives up its disk only if other voters can rebuild it, and after it has saved the commits that they lack. */
+class DiskDiscardScenarioTest {
+    private ForkedCluster forked = new ForkedCluster(3);
+    private ScriptedCluster script = forked.script;
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20, 40, 60, 80, 120})
+    void nodeThatWasRemovedWhileDownSavesItsSideOfAFork(int stepCountBeforePowerLoss) {
+        forked.commitPlacement(GROUP_ID, C, List.of(A, C));
+        script.runFor(LEASE_NANOS);
+        Runnable heal = forked.forkCluster(() -> forked.commitWrite(GROUP_ID, A), () -> {});
+        Machine removed = script.getMachine(A);
+        Runnable restart = removed.killProcess();
+        heal.run();
+        replaceStoppedNode();
+
+        restart.run();
+        if (stepCountBeforePowerLoss > 0) {
+            script.cutPowerAfterSteps(A, stepCountBeforePowerLoss);
+        }
+        script.runUntil(() -> removed.getData().getMemberId() == 0);
+
+        assertThat(forked.readSavedActionIds(GROUP_ID))
+                .contains(forked.commits.getFirst().actionId());
+    }
+
+    @Test
+    void removedNodeDeletesItsDataAfterAPowerLossOfTheCluster() {
+        forked.commitWrite(GROUP_ID, A);
+        script.runFor(LEASE_NANOS);
+        Machine removed = script.getMachine(A);
+        Runnable restart = removed.killProcess();
+        replaceStoppedNode();
+        new LossScript(script).rebootMachines(script.cluster.getMachines().subList(1, 4));
+        forked.commitWrite(GROUP_ID, B);
+        assertThat(script.countGenerations()).isPositive();
+
+        restart.run();
+        script.runUntil(() -> removed.getData().getMemberId() == 0);
+
+        assertThat(removed.getData().isDeleted()).isTrue();
+        assertThat(forked.listReportedCopies()).isEmpty();
+    }
+
+    /** The forced node writes past the skipped one's log before that returns. */
+    @Test
+    void skippedPeerSavesTheCommitsThatAForcedStartHasLost() {
+        LossScript losses = new LossScript(script);
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B, C));
+        script.runFor(LEASE_NANOS);
+        Runnable restoreDisks = losses.backUpDisks(script.cluster.getMachines(List.of(A, B)));
+        forked.commitWrite(GROUP_ID, A);
+        script.runFor(LEASE_NANOS);
+        Runnable restartSkipped = script.getMachine(C).killProcess();
+        script.getMachine(C).getData().allowEviction();
+        restoreDisks.run();
+        script.runFor(3 * LEASE_NANOS);
+        script.cluster.getMachines(List.of(A, B)).forEach(losses::forceStart);
+        script.commitWrites(A, List.of(GROUP_ID), 3);
+
+        restartSkipped.run();
+
+        forked.assertLostCommitsAreSaved(GROUP_ID);
+    }
+
+    /** The other voters have another entry at that position, and have not synced its commit. */
+    @Test
+    void diskFromBeforeARestoreSavesTheCommitThatTheRestoreHasLost() {
+        LossScript losses = new LossScript(script);
+        List<Machine> machines = script.cluster.getMachines();
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B));
+        script.runFor(LEASE_NANOS);
+        Runnable restoreCopies = losses.backUpDisks(machines);
+        losses.rebootMachines(machines);
+        forked.commitWrite(GROUP_ID, A);
+        script.runFor(LEASE_NANOS);
+        Runnable restoreNewerDisk = losses.backUpDisks(List.of(script.getMachine(A)));
+        restoreCopies.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.commitWrite(A);
+
+        machines.forEach(machine -> machine.cutPower().run());
+        restoreNewerDisk.run();
+        script.runFor(5 * LEASE_NANOS);
+
+        forked.assertLostCommitsAreSaved(GROUP_ID);
+    }
+
+    @Test
+    void runningMajorityKeepsItsDataWhenAPeerProvesItsRollback() {
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B));
+        forked.commitWrite(GROUP_ID, A);
+        script.runFor(LEASE_NANOS);
+        List<Machine> restored = script.cluster.getMachines(List.of(A, B));
+        List<MachineData.Snapshot> snapshots = restored.stream()
+                .map(machine -> machine.getData().createSnapshot())
+                .toList();
+        script.commitWrites(A, List.of("other"), 2);
+        script.runFor(LEASE_NANOS);
+        Runnable heal = script.isolateSites(C);
+        restored.forEach(machine -> machine.getData()
+                .restoreSnapshot(snapshots.get(machine.getSite()))
+                .run());
+        script.cluster.getNetwork().resetConnections(script.cluster.getMachines());
+        forked.commitWrite(GROUP_ID, A);
+
+        heal.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(List.of(A, B))
+                .allMatch(site -> getStatus(site).getWaitingReason().contains("keeps its old data"));
+        new LossScript(script).repairAndAuditCluster();
+        assertThat(script.readCount(GROUP_ID, A)).isEqualTo(2);
+    }
+
+    @Test
+    void recoveryUsesTheRowsOfAnOldDisk() {
+        forked = new ForkedCluster(5);
+        script = forked.script;
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B, C));
+        forked.commitWrite(GROUP_ID, A);
+        script.runFor(LEASE_NANOS);
+        Runnable restoreDisk = new LossScript(script).backUpDisks(List.of(script.getMachine(A)));
+        script.commitWrites(A, List.of("other"), 2);
+        script.runFor(LEASE_NANOS);
+        List<Runnable> restarts = script.cluster.getMachines(List.of(B, C, D)).stream()
+                .map(machine -> machine.getData().wipeDisks())
+                .toList();
+        restoreDisk.run();
+        script.runFor(5 * LEASE_NANOS);
+        LostMembers.Builder lost = LostMembers.newBuilder().addAllMemberIds(List.of(2, 3, 4));
+
+        script.changeMembership(
+                A, MembershipChange.newBuilder().setDeclareLost(lost.clone().setIsNotification(true)));
+        script.runUntil(() -> getStatus(A).getState() == NodeState.RUNNING);
+        for (int attempt = 0;
+                script.changeMembership(A, MembershipChange.newBuilder().setDeclareLost(lost)) != null;
+                attempt++) {
+            assertThat(attempt).isLessThan(20);
+            script.runFor(LEASE_NANOS / 2);
+        }
+        restarts.forEach(Runnable::run);
+
+        script.awaitSettledMembers();
+        script.auditCluster();
+        assertThat(script.readCount(GROUP_ID, E)).isOne();
+    }
+
+    /** C sees only the resync on the other host, and B the commit there. */
+    @Test
+    void diskThatReturnsFromAnotherHostWaitsForAllVoters() {
+        forked.commitWrite(GROUP_ID, A);
+        script.runFor(LEASE_NANOS);
+        Machine moved = script.getMachine(A);
+        MachineData.Snapshot firstHost = moved.getData().createSnapshot();
+        Runnable startOnOtherHost = moved.cutPower();
+        Runnable heal = script.addRule(transmission -> {
+            Frame frame = transmission.getFrame();
+            if (frame.getSenderMemberId() == 1
+                    && frame.getSenderRunId() != 0
+                    && !frame.getIsSenderResyncing()
+                    && transmission.getReceiver().getSite() == C) {
+                transmission.dropFrame();
+            }
+        });
+        startOnOtherHost.run();
+        script.runUntil(() -> moved.getStatus() != null && getStatus(A).getState() == NodeState.RUNNING);
+        Runnable restartUninformed = script.getMachine(C).killProcess();
+        forked.commitWrite(GROUP_ID, A);
+        Runnable restartInformed = script.getMachine(B).killProcess();
+        moved.getData().restoreSnapshot(firstHost).run();
+        script.cluster.getNetwork().resetConnections(script.cluster.getMachines());
+        heal.run();
+
+        restartUninformed.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(getStatus(A).getState()).isEqualTo(NodeState.STARTING);
+        restartInformed.run();
+        script.awaitSettledMembers();
+        assertThat(script.readCount(GROUP_ID, C)).isEqualTo(2);
+    }
+
+    @Test
+    void savedCopySurvivesTheLossOfItsDisk() {
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B));
+        script.runFor(LEASE_NANOS);
+        forked.forkCluster(() -> script.commitWrites(A, List.of(GROUP_ID), 3), () -> forked.commitWrite(GROUP_ID, B))
+                .run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        script.runFor(10 * LEASE_NANOS);
+
+        script.getMachine(B).getData().wipeDisks().run();
+        script.runFor(5 * LEASE_NANOS);
+
+        forked.assertLostCommitsAreSaved(GROUP_ID);
+    }
+
+    @Test
+    void listingNamesTheGroupsThatARecoveryHasEmptied() {
+        forked.commitPlacement("emptied", A, List.of(A, B));
+        forked.commitPlacement("intact", A, List.of(A, B, C));
+        script.commitWrites(A, List.of("emptied", "intact"), 2);
+        script.runFor(LEASE_NANOS);
+        List.of(A, B)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        new LossScript(script).repairAndAuditCluster();
+        script.commitWrites(A, List.of("emptied", "intact"), 2);
+
+        ListGroupsResponse page = forked.callNode(
+                script.getMachine(A),
+                (node, onPage) -> node.listGroups(
+                        ListGroupsRequest.newBuilder().setOnlyWithLostRows(true).build(), onPage));
+
+        assertThat(page.getGroupIdsList()).contains("emptied").doesNotContain("intact");
+    }
+
+    private void replaceStoppedNode() {
+        MoveScript moves = new MoveScript(script);
+        script.runFor(2 * LEASE_NANOS);
+        moves.replaceNode(A);
+        script.runUntil(() -> ShardRecords.findMemberById(moves.getLatestMap(), 1) == null);
+        script.runFor(5 * LEASE_NANOS);
+    }
+
+    private NodeStatus getStatus(int site) {
+        return Objects.requireNonNull(script.getMachine(site).getStatus());
+    }
+}

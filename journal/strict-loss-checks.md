@@ -66,7 +66,7 @@ Not found, and not findable: `recover_gives_up_returned_node`, `recover_cannot_n
 
 Since [every disk is compared before its discard](bugs/detected_rollback_makes_no_saved_copy.md), one case remains: an entry that a fault has left only in tails. `-Dkopra.countsTails=true` ends it.
 Take a tail whose entry a rollback has taken from the other voters, and one whose proposal has failed. Every disk is the same in both runs, so a node that saved the first would report a loss after ordinary elections.
-Runs that start before cluster version 3 keep the three exemptions below, since the fixes need that version.
+Runs that start before cluster version 3 keep the three exemptions below, since the fixes need that version. So does the system group, whose maps have their own checks; `select-map` excuses its earlier entries.
 
 `-Dkopra.countsAllDisks=true` used to end those three, each for a bug that was then open.
 With it, 8 of 200 runs with a loss failed after most fixes of this release, and with the learner's patch (from 73000000), and 1 of those also without it. CI has about 40 such runs.

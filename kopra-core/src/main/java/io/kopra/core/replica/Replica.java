@@ -11,7 +11,6 @@ import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.HistoryPoints;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.model.Placements;
-import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.Ballot;

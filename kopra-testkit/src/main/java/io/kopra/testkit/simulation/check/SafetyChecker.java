@@ -255,6 +255,10 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             recordDestruction(memberId, replicasBefore);
             return;
         }
+        if (cause == WipeCause.SET_ASIDE && !machine.getData().isIntact()) {
+            // Nodes save no replica of the system group. They compare their shard maps instead.
+            recordDestruction(memberId, Maps.filterKeys(replicasBefore, ShardRecords::isSystemGroup));
+        }
         savedCopies.removeCopies(memberId);
         if (cause == WipeCause.DELETION) {
             replicasBefore.forEach((groupId, replicas) -> getChecks(groupId)
@@ -276,7 +280,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         replicasBefore.forEach((groupId, replicas) -> {
             GroupChecks checks = getChecks(groupId);
             Map<Integer, VoterImage> replicasAfter = checks.consensus.collectReplicas();
-            if (countsAllDisks) {
+            if (countsAllDisks && !ShardRecords.isSystemGroup(groupId)) {
                 checks.discards.recordDestruction(
                         replicas.values(),
                         countsTails.getAsBoolean()

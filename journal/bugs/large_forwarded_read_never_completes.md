@@ -15,8 +15,12 @@ its timeout by that size at 1 MB/s, the rate that it assumes for calls, and neve
 
 **Other places.** Pinned pages of downloads and mail lists use the same forward, and the notice counts the responses that are queued before them. A read that is not repeated creates no second pin.
 
-**Limits.** Below 1 MB/s, a large response can still be too late. The fix missed [a call that is forwarded twice](twice_forwarded_large_read_never_completes.md).
+**Later fixes.** The first one missed [a call that is forwarded twice](twice_forwarded_large_read_never_completes.md), and links below 1 MB/s. When an announced response is almost overdue, the node now
+sends a probe and waits for another 0.5 s, up to the request's timeout. The probe's answer takes the bulk lane behind the response, so it arrives first only if that is lost, and the wait then ends.
+Waiting for the client's deadline without a probe would have turned each lost frame into a failed request. It needs cluster version 3.
+
+**Limits.** A forwarded call still gets its time at 1 MB/s.
 
 **Cost.** One small message for each response of 256 KiB or more. An earlier build takes the notice for the answer to an unknown probe, and ignores it.
 
-**Test.** `ForwardingScenarioTest.forwardedReadWaitsForALargeResponseOnASlowLink`.
+**Test.** `ForwardingScenarioTest.forwardedReadWaitsForALargeResponseOnASlowLink`, `forwardedReadWaitsForALargeResponseBelowTheAssumedRate` and `forwardedReadIsRepeatedIfItsAnnouncedResponseIsLost`.

@@ -1,7 +1,9 @@
 package io.kopra.core.cluster;
 
 import io.kopra.core.environment.Lane;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.SiteSets;
+import io.kopra.core.proto.Absences;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Heartbeat;
 import io.kopra.core.proto.HeartbeatReply;
@@ -15,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exchanges heartbeats with each peer, and decides which peers are suspected and which direct links work. Suspicion
@@ -35,6 +38,7 @@ public final class FailureDetector {
     private boolean isHealthy = true;
     private StorageStall storageStall = StorageStall.STORAGE_STALL_NONE;
     private boolean isResigning;
+    private @Nullable Absences absences;
 
     public FailureDetector(
             NodeRuntime runtime,
@@ -81,6 +85,11 @@ public final class FailureDetector {
         isResigning = true;
         updateSuspicions(runtime.getNowNanos());
         sendHeartbeats(runtime.getNowNanos());
+    }
+
+    /** Sets what the next heartbeats say about the replacement delay. */
+    public void setAbsences(@Nullable Absences absences) {
+        this.absences = absences;
     }
 
     public boolean isResigning() {
@@ -132,6 +141,9 @@ public final class FailureDetector {
                 heartbeat.setDistanceMicros(peer.getSite(), peer.getDistanceMicros());
             }
         }
+        if (runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)) {
+            addDelays(heartbeat, nowNanos);
+        }
         NodeMessage message = NodeMessage.newBuilder().setHeartbeat(heartbeat).build();
         for (Peer peer : topology.getPeers()) {
             messenger.sendToMember(peer.getMemberId(), Lane.CONTROL, message);
@@ -139,6 +151,28 @@ public final class FailureDetector {
                 messenger.probeDirectLink(peer, message);
             }
         }
+    }
+
+    private void addDelays(Heartbeat.Builder heartbeat, long nowNanos) {
+        for (Peer peer : topology.getPeers()) {
+            if (peer.isSuspected && isHealthy) {
+                heartbeat.putSuspectedMillis(peer.getMemberId(), (nowNanos - peer.lastUnsuspectedNanos) / 1_000_000);
+            }
+        }
+        if (absences != null) {
+            heartbeat.setAbsences(absences);
+        }
+    }
+
+    /** A peer that has never answered this process has been suspected for as long as {@code heartbeat} says. */
+    private void adoptSuspicionTimes(Heartbeat heartbeat) {
+        heartbeat.getSuspectedMillisMap().forEach((memberId, suspectedMillis) -> {
+            Peer peer = topology.findPeer(memberId);
+            if (peer != null && peer.isSuspected && !peer.hasBeenLive) {
+                peer.lastUnsuspectedNanos =
+                        Math.min(peer.lastUnsuspectedNanos, runtime.getNowNanos() - suspectedMillis * 1_000_000);
+            }
+        });
     }
 
     private void updateSuspicions(long nowNanos) {
@@ -192,6 +226,7 @@ public final class FailureDetector {
         peer.storageStall = hasTimedOut ? StorageStall.STORAGE_STALL_NONE : peer.lastHeartbeat.getStorageStall();
         if (!peer.isSuspected) {
             peer.lastUnsuspectedNanos = nowNanos;
+            peer.hasBeenLive |= peer.hasSentHeartbeat;
         }
     }
 
@@ -208,6 +243,7 @@ public final class FailureDetector {
         peer.lastHeartbeat = heartbeat;
         peer.standbyShardCount = heartbeat.getStandbyShardCount();
         peer.hasSentHeartbeat = true;
+        adoptSuspicionTimes(heartbeat);
         standby.updateVoterSets(voterSets);
         if (hasNewProcedures) {
             topology.listVoterSets().forEach(topology::compareProcedures);

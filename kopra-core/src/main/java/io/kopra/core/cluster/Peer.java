@@ -25,6 +25,10 @@ public final class Peer {
 
     boolean hasSentFrame;
     boolean hasSentHeartbeat;
+
+    /** The peer has been unsuspected since its first heartbeat to this process. */
+    boolean hasBeenLive;
+
     int standbyShardCount;
     long lastFrameNanos;
     long lastReplyNanos;

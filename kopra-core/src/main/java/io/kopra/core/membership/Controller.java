@@ -38,6 +38,7 @@ final class Controller {
     private final FailureDetector detector;
     private final MapStore store;
     private final MemberMonitor monitor;
+    private final AbsenceHandover absenceHandover;
     private final OversizedShards oversizedShards = new OversizedShards();
     private final GenerationRequests generationRequests;
     private final BackupChanges backupChanges = new BackupChanges();
@@ -70,11 +71,14 @@ final class Controller {
         restartReadNanos = localVoter.incarnation() > 1 ? 0 : Long.MAX_VALUE;
         generationRequests = new GenerationRequests(runtime);
         monitor = new MemberMonitor(runtime, topology, sender);
+        absenceHandover = new AbsenceHandover(runtime, topology, monitor);
     }
 
     void runTick() {
         readMapAfterRestart();
-        if (!isController()) {
+        boolean isController = isController();
+        detector.setAbsences(absenceHandover.updateAbsences(isController));
+        if (!isController) {
             monitor.resetViews();
             return;
         }

@@ -41,6 +41,9 @@ final class MemberMonitor {
         /** When the first unanswered probe was sent, or {@link Long#MAX_VALUE}. */
         long silentSinceNanos = Long.MAX_VALUE;
 
+        /** What earlier controllers have counted of this silence. */
+        long inheritedSilenceNanos;
+
         /** A probe has had no direct answer. */
         boolean isDirectReportPending;
 
@@ -79,9 +82,31 @@ final class MemberMonitor {
         this.sender = sender;
     }
 
-    /** Forgets all observations. Silence counts only while this node is the controller, and thus has a majority. */
+    /** Forgets all observations. Silence counts only while there is a controller, and thus a majority. */
     void resetViews() {
         views.clear();
+    }
+
+    /** Continues the silences that the previous controller has counted, of the members that have not answered this one. */
+    void inheritAbsences(Map<Integer, Long> millisByMemberId) {
+        millisByMemberId.forEach((memberId, silenceMillis) -> {
+            MemberView view = getView(memberId);
+            if (view.liveUntilNanos == 0 && view.report.equals(MemberReport.getDefaultInstance())) {
+                view.inheritedSilenceNanos = silenceMillis * 1_000_000;
+            }
+        });
+    }
+
+    /** Returns, by member id, the time that counts towards the replacement delay. */
+    Map<Integer, Long> measureAbsenceMillis() {
+        long nowNanos = runtime.getNowNanos();
+        Map<Integer, Long> millisByMemberId = new TreeMap<>();
+        views.forEach((memberId, view) -> {
+            if (view.isSilent || view.inheritedSilenceNanos > 0) {
+                millisByMemberId.put(memberId, measureAbsenceNanos(memberId, view, nowNanos) / 1_000_000);
+            }
+        });
+        return millisByMemberId;
     }
 
     /** Sends the probes that are due, and returns whether there were any. A silent member is probed often. */
@@ -204,11 +229,15 @@ final class MemberMonitor {
                 <= nowNanos - DOWN_LEASES * runtime.intervals().leaseNanos();
     }
 
-    private boolean isDead(int memberId, MemberView view, long nowNanos) {
+    private long measureAbsenceNanos(int memberId, MemberView view, long nowNanos) {
         Member member = topology.findMember(memberId);
-        return member != null
-                && Math.max(view.silentSinceNanos, outageEndNanosBySite.getOrDefault(member.getSite(), Long.MIN_VALUE))
-                        <= nowNanos - getReplacementNanos();
+        if (member == null) {
+            return 0;
+        }
+        return nowNanos
+                - Math.max(
+                        Math.min(view.silentSinceNanos, nowNanos) - view.inheritedSilenceNanos,
+                        outageEndNanosBySite.getOrDefault(member.getSite(), Long.MIN_VALUE));
     }
 
     void handleReport(int memberId, MemberReport report, boolean isDirect) {
@@ -217,6 +246,7 @@ final class MemberMonitor {
         view.report = report;
         view.liveUntilNanos = runtime.getNowNanos() + getLiveNanos();
         view.silentSinceNanos = Long.MAX_VALUE;
+        view.inheritedSilenceNanos = 0;
         view.isSilent = false;
         view.admissionRequest = null;
         view.epochToken = 0;
@@ -267,7 +297,7 @@ final class MemberMonitor {
                 observations.liveReports().put(memberId, view.report);
             } else if (isDown(view, nowNanos)) {
                 observations.downIds().add(memberId);
-                if (isDead(memberId, view, nowNanos)) {
+                if (measureAbsenceNanos(memberId, view, nowNanos) >= getReplacementNanos()) {
                     observations.deadIds().add(memberId);
                 }
             }

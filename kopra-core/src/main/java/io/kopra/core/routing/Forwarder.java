@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -46,9 +47,19 @@ public final class Forwarder {
     /**
      * @param hasFallback another site can serve the call as soon as the member is unresponsive
      * @param wasSuspected the member was chosen although its storage is stalled, because no healthy site can serve the call
+     * @param isResponseInTransit the member has announced a large response, and no probe has shown that it is lost
      */
     private record Forward(
-            PendingCall call, int memberId, long deadlineNanos, boolean hasFallback, boolean wasSuspected) {}
+            PendingCall call,
+            int memberId,
+            long deadlineNanos,
+            boolean hasFallback,
+            boolean wasSuspected,
+            boolean isResponseInTransit) {
+        Forward withDeadline(long newDeadlineNanos, boolean isInTransit) {
+            return new Forward(call, memberId, newDeadlineNanos, hasFallback, wasSuspected, isInTransit);
+        }
+    }
 
     /** Watches with equal results refer to the same changes, so those need not be compared. */
     private record SharedResponseKey(int memberId, long position, List<Equivalence.Wrapper<Change>> changes) {}
@@ -174,7 +185,8 @@ public final class Forwarder {
                         memberId,
                         nowNanos + timeoutNanos + runtime.intervals().getRetryNanos(),
                         hasFallback(call, memberId),
-                        peer != null && peer.isSuspected()));
+                        peer != null && peer.isSuspected(),
+                        false));
         ForwardedCall.Builder forwarded = ForwardedCall.newBuilder()
                 .setForwardId(forwardId)
                 .setCall(call.getCall())
@@ -212,7 +224,12 @@ public final class Forwarder {
                         forwardId,
                         (response, unableSites) -> handBackCall(memberId, forwardId, response, unableSites)));
         if (!forwarded.hasCall()) {
-            sendResponse(memberId, ForwardedResponse.newBuilder().setForwardId(forwardId));
+            messenger.sendToMember(
+                    memberId,
+                    forwarded.getFollowsResponse() ? Lane.BULK : Lane.LIVE,
+                    NodeMessage.newBuilder()
+                            .setForwardedResponse(ForwardedResponse.newBuilder().setForwardId(forwardId))
+                            .build());
             return;
         }
         calls.admitCall(forwarded.getCall(), origin, response -> {
@@ -310,9 +327,32 @@ public final class Forwarder {
         long deadlineNanos = Math.min(
                 forward.deadlineNanos() + transferNanos,
                 call.getDeadlineNanos() + runtime.intervals().getRetryNanos());
-        forwards.put(
-                forwardId,
-                new Forward(call, forward.memberId(), deadlineNanos, forward.hasFallback(), forward.wasSuspected()));
+        forwards.put(forwardId, forward.withDeadline(deadlineNanos, true));
+    }
+
+    /**
+     * Extends the forwards whose announced response is almost overdue, as it is on a link below 1 MB/s. The answer to a probe
+     * follows that response, so it arrives first only if the response is lost.
+     */
+    private void probeSlowResponses() {
+        long retryNanos = runtime.intervals().getRetryNanos();
+        long nowNanos = runtime.getNowNanos();
+        List<Long> slowIds = new ArrayList<>();
+        forwards.forEach((forwardId, forward) -> {
+            if (forward.isResponseInTransit()
+                    && forward.deadlineNanos() < nowNanos + retryNanos
+                    && forward.call().isWithinRequestTimeout()) {
+                slowIds.add(forwardId);
+            }
+        });
+        for (long forwardId : slowIds) {
+            ForwardedCall.Builder probe =
+                    ForwardedCall.newBuilder().setForwardId(forwardId).setFollowsResponse(true);
+            sendMessage(
+                    Objects.requireNonNull(forwards.get(forwardId)).memberId(),
+                    NodeMessage.newBuilder().setForwardedCall(probe).build());
+            extendDeadline(forwardId, retryNanos / NANOS_PER_BYTE);
+        }
     }
 
     public void handleResponse(ForwardedResponse response) {
@@ -324,6 +364,10 @@ public final class Forwarder {
         }
         if (!response.hasResponse()) {
             probeIdsByMemberId.values().remove(response.getForwardId());
+            // A node that only relays the response answers a probe at once, and then extends the deadline by its
+            // notices.
+            forwards.computeIfPresent(
+                    response.getForwardId(), (_, forward) -> forward.withDeadline(forward.deadlineNanos(), false));
             return;
         }
         finishForward(response.getForwardId(), response);
@@ -385,6 +429,9 @@ public final class Forwarder {
     /** Gives up on the forwards that are overdue or went to a suspected peer. Called once per tick. */
     public void expireForwards() {
         long nowNanos = runtime.getNowNanos();
+        if (runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)) {
+            probeSlowResponses();
+        }
         List<Forward> expired = new ArrayList<>();
         forwards.values().removeIf(forward -> {
             Peer peer = topology.findPeer(forward.memberId());

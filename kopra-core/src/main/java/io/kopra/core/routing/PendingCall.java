@@ -1,6 +1,7 @@
 package io.kopra.core.routing;
 
 import io.kopra.api.KopraException;
+import io.kopra.api.Limits;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
@@ -113,6 +114,12 @@ public final class PendingCall extends IndexedSet.Element {
     /** Returns the origin's deadline, plus the time that was allowed for the transfer of a large response. */
     long getDeadlineNanos() {
         return origin.deadlineNanos() + transferNanos;
+    }
+
+    /** Returns whether the client may still wait. Only the first node knows its deadline. */
+    boolean isWithinRequestTimeout() {
+        return !isDone
+                && timer.getElapsedNanos(table.getNowNanos()) < Limits.getTimeoutMillis(getRequest()) * 1_000_000;
     }
 
     void extendDeadline(long durationNanos) {

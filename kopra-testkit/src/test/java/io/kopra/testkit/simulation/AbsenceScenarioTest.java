@@ -50,6 +50,24 @@ class AbsenceScenarioTest {
     }
 
     @Test
+    void restartsOfTheControllerDoNotRestartTheReplacementDelay() {
+        Runnable _ = script.cluster.getMachines(List.of(C)).getLast().killProcess();
+
+        for (int round = 0; round < 3; round++) {
+            script.runFor(REPLACEMENT_NANOS * 4 / 5);
+            Runnable restart =
+                    script.cluster.findVoter(ShardRecords.SYSTEM_GROUP_ID, A).killProcess();
+            script.runFor(2 * LEASE_NANOS);
+            restart.run();
+        }
+
+        assertThat(getShardMap().getMembersList())
+                .filteredOn(member -> member.getState() == MemberState.ABSENT)
+                .extracting(Member::getNodeName)
+                .containsExactly("c2");
+    }
+
+    @Test
     void failedLinkFromTheControllersSiteMovesNoShard() {
         cutLink();
 

@@ -21,6 +21,7 @@ import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -76,7 +77,33 @@ class ForwardingScenarioTest {
     }
 
     @Test
-    void twiceForwardedReadWaitsForALargeResponseOnASlowLink() {
+    void forwardedReadWaitsForALargeResponseBelowTheAssumedRate() {
+        Request read = prepareLargeReadOnSlowLinks();
+        script.cluster.getNetwork().limitBandwidth(500_000);
+
+        assertThat(script.submit(D, read).awaitResponse().getError().getMessage())
+                .isEmpty();
+    }
+
+    @Test
+    void forwardedReadIsRepeatedIfItsAnnouncedResponseIsLost() {
+        Request read = prepareLargeReadOnSlowLinks();
+        script.cluster.getNetwork().limitBandwidth(100 << 20);
+        AtomicBoolean isLost = new AtomicBoolean();
+        script.addRule(transmission -> {
+            if (transmission.getFrame().getSerializedSize() > 1_000_000 && !isLost.getAndSet(true)) {
+                transmission.dropFrame();
+            }
+        });
+
+        assertThat(script.submit(D, read).awaitResponse().getError().getMessage())
+                .isEmpty();
+        assertThat(isLost).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1 << 20, 500_000})
+    void twiceForwardedReadWaitsForALargeResponseOnASlowLink(int bytesPerSecond) {
         Machine added = script.cluster.addMachine(D);
         assertThat(script.changeMembership(A, MembershipChange.newBuilder().setAdd(added.createMember())))
                 .isNull();
@@ -88,8 +115,17 @@ class ForwardingScenarioTest {
         assertThat(script.submit(D, script.createRead(GROUP_ID)).awaitResponse().hasError())
                 .isFalse();
 
-        Response response = script.submit(D, prepareLargeReadOnSlowLinks()).awaitResponse();
+        Request read = prepareLargeReadOnSlowLinks();
+        script.cluster.getNetwork().limitBandwidth(bytesPerSecond);
 
+        List<Response> responses = new ArrayList<>();
+        // The link inside the site is as slow.
+        long timeoutNanos = 10 * LEASE_NANOS * (1 << 20) / bytesPerSecond;
+        assertThat(script.testbed.client().submitCopy(script.getMachine(D), read, timeoutNanos, responses::add))
+                .isTrue();
+        script.runUntil(() -> !responses.isEmpty());
+
+        Response response = responses.getFirst();
         assertThat(response.getError().getMessage())
                 .as("the error of the twice-forwarded read")
                 .isEmpty();

@@ -399,6 +399,19 @@ class OutageProgressScenarioTest {
     }
 
     @Test
+    void restartOfTheLeaderDoesNotRestartThePromotionDelay() {
+        ScriptedCluster script = startThreeSites(createTiming(Timing.DEFAULT.leaseDuration(), Duration.ofSeconds(60)));
+        Runnable _ = script.isolateSites(B);
+        script.runFor(25 * LEASE_NANOS);
+        script.getMachine(A).killProcess().run();
+        script.runFor(10 * LEASE_NANOS);
+
+        script.commitWrite(A);
+
+        assertThat(script.describeReplica(GROUP_ID, A).getFullSitesList()).contains("c");
+    }
+
+    @Test
     void shortOutageCopiesNoRowsOfAGroupThatIsStillPromoted() {
         ScriptedCluster script = startThreeSites(EARLY_PROMOTION);
         promoteWitness(script, List.of(GROUP_ID)).run();

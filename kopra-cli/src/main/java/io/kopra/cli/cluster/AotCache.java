@@ -7,6 +7,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.kopra.server.launch.JvmOptions;
 import io.kopra.server.launch.NodeJvm;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -48,6 +49,10 @@ public enum AotCache {
             };
             if (!Files.exists(outputFile)) {
                 throw new IOException("The training run created no cache. Its output:\n" + log);
+            }
+            // After a power loss, a file with unwritten blocks would crash each JVM that maps it.
+            try (FileChannel channel = FileChannel.open(outputFile)) {
+                channel.force(/* metaData= */ true);
             }
             return Files.move(outputFile, file.get(), StandardCopyOption.ATOMIC_MOVE);
         } finally {

@@ -1,5 +1,6 @@
 package io.kopra.server.launch;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The JVM options of a node, for {@code kopra start} and for the local cluster.
@@ -68,10 +70,7 @@ public record NodeJvm(long memoryBytes, int processorCount, boolean sharesProces
     /** Returns the defaults, then {@code extraOptions}, then those of {@value #OPTIONS_VARIABLE}. Later ones win. */
     public List<String> createOptions(List<String> extraOptions) {
         List<String> overrides = new ArrayList<>(extraOptions);
-        Pattern.compile("\\S+")
-                .matcher(System.getenv().getOrDefault(OPTIONS_VARIABLE, ""))
-                .results()
-                .forEach(match -> overrides.add(match.group()));
+        overrides.addAll(readOptions(OPTIONS_VARIABLE));
         long heapBytes = Math.clamp((long) (memoryBytes * HEAP_FRACTION), MIN_HEAP_BYTES, MAX_HEAP_BYTES);
         long initialHeapBytes = Math.min(heapBytes, MAX_INITIAL_HEAP_BYTES);
         boolean isHeapSmall = heapBytes < MIN_CONCURRENT_HEAP_BYTES;
@@ -98,10 +97,23 @@ public record NodeJvm(long memoryBytes, int processorCount, boolean sharesProces
         return options;
     }
 
+    private static List<String> readOptions(String variableName) {
+        return Splitter.on(CharMatcher.whitespace())
+                .omitEmptyStrings()
+                .splitToList(System.getenv().getOrDefault(variableName, ""));
+    }
+
     /** Uses the trained profiles of {@code kopra create-cache --nodes}, if there are any and this is not their training run. */
     private static Optional<String> findCacheOption(List<String> overrides) {
+        List<String> allOptions = Stream.of(
+                        readOptions("JAVA_TOOL_OPTIONS"),
+                        readOptions("JDK_JAVA_OPTIONS"),
+                        overrides,
+                        readOptions("_JAVA_OPTIONS"))
+                .flatMap(List::stream)
+                .toList();
         return JvmOptions.findCachePath(CACHE_NAME)
-                .filter(file -> Files.isReadable(file) && JvmOptions.canUseCache(overrides))
+                .filter(file -> Files.isReadable(file) && JvmOptions.canUseCache(allOptions))
                 .map(file -> "-XX:AOTCache=" + file);
     }
 

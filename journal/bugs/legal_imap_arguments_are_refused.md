@@ -15,6 +15,7 @@
 - A quoted string lost a character that spanned 64 bytes. Strings without a charset were ASCII, which refused a UTF-8 password or METADATA value.
 - METADATA took no quoted entry name, and no options before the folder. ID took no literal, and 8 KiB where RFC 2971 allows 31.
 - `$` was accepted without SEARCHRES, and mixed up UIDs and sequence numbers. It now gets BAD.
+- `SUBSCRIBE #user` closed the connection, and GETMETADATA sent a response without an entry, which the grammar forbids.
 - SEARCH now decodes GB2312, EUC-KR, Shift JIS and Latin-1 as the supersets that mail programs send under those names.
 
 **Not changed.** James's type for an entry's name takes only letters and digits. An older server would fail on a folder that stores another name.

@@ -34,6 +34,8 @@ class ResponseTest extends ServerFixture {
                 "SEARCH SINCE \"1-Jan-2020\" | * SEARCH 1 2 3",
                 "SEARCH (OR ON \"1-Jan-2020\" (LARGER 10)) | * SEARCH 1 2 3",
                 "SEARCH (OLD) OLD 2 | * SEARCH 2",
+                "SEARCH YOUNGER 4000000000 | * SEARCH 1 2 3",
+                "SEARCH SINCE 1-Jan-1900 BEFORE 1-Jan-9999 | * SEARCH 1 2 3",
                 "SEARCH 9:* | * SEARCH 3",
                 "UID FETCH 3000000000,1 (UID) | * 1 FETCH (UID 1)",
                 "FETCH 1 (BODY BODY.PEEK[TEXT]) | BODY (\"TEXT\"",
@@ -67,6 +69,18 @@ class ResponseTest extends ServerFixture {
     void refusesAMalformedArgumentAndKeepsTheSession(String command) throws IOException {
         assertThat(client.runImap(command)).startsWith("t BAD");
         client.requireOk("NOOP");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SUBSCRIBE #user", "UNSUBSCRIBE #user", "SETACL INBOX a@example.org lr", "CREATE \"50% off\""})
+    void namesTheCauseOfARefusal(String command) throws IOException {
+        assertThat(client.runImap(command)).startsWith("t NO [CANNOT]");
+    }
+
+    @Test
+    void sendsNoMetadataResponseWithoutAnEntry() throws IOException {
+        assertThat(client.runImap("GETMETADATA INBOX /shared/comment")).startsWith("t OK");
     }
 
     @Test
@@ -128,6 +142,7 @@ class ResponseTest extends ServerFixture {
                 "LIST \"\" % | INBOX R&-D Sent Work #user",
                 "LIST (REMOTE) \"\" * | INBOX R&-D R&-D.Plans Sent Work.Reports inbox.sub #user.bob.INBOX",
                 "LIST R&-D. % | R&-D.Plans",
+                "LIST R&-D % | R&-D R&-D.Plans",
                 "LSUB R&-D. % | R&-D.Plans",
                 "LSUB \"\" % | R&-D",
                 "LIST \"\" (inbox Sent Work) | INBOX Sent",

@@ -7,8 +7,9 @@ import io.kopra.mailserver.net.Connection;
 import io.kopra.mailstore.proto.FolderPath;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.apache.james.imap.api.ImapConstants;
 import org.apache.james.imap.api.message.request.ImapRequest;
 import org.apache.james.imap.api.message.response.ImapResponseMessage;
@@ -63,11 +64,12 @@ record CommandContext(
     }
 
     StatusResponse runJamesProcessor(ImapRequest request) {
-        return runJamesProcessor(request, UnaryOperator.identity());
+        return runJamesProcessor(request, Optional::of);
     }
 
-    /** Sends the untagged responses through {@code rewriter}, and returns the tagged one without sending it. */
-    StatusResponse runJamesProcessor(ImapRequest request, UnaryOperator<ImapResponseMessage> rewriter) {
+    /** Sends the untagged responses through {@code rewriter}, which may drop one, and returns the tagged one without sending it. */
+    StatusResponse runJamesProcessor(
+            ImapRequest request, Function<ImapResponseMessage, Optional<ImapResponseMessage>> rewriter) {
         List<StatusResponse> taggedResponses = new ArrayList<>();
         // James's FETCH never completes if its responder throws, so the exception must also end the wait.
         Sinks.Empty<Void> responderFailure = Sinks.empty();
@@ -78,7 +80,7 @@ record CommandContext(
                     taggedResponses.add(status);
                 } else {
                     try {
-                        writer.respond(rewriter.apply(response));
+                        rewriter.apply(response).ifPresent(writer::respond);
                     } catch (RuntimeException exception) {
                         var _ = responderFailure.tryEmitError(exception);
                         throw exception;

@@ -21,7 +21,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.james.core.Username;
 import org.apache.james.imap.api.ImapSessionState;
 import org.apache.james.imap.api.display.HumanReadableText;
 import org.apache.james.imap.api.message.request.ImapRequest;
@@ -35,6 +37,7 @@ import org.apache.james.imap.message.request.CreateRequest;
 import org.apache.james.imap.message.request.DeleteRequest;
 import org.apache.james.imap.message.request.ExamineRequest;
 import org.apache.james.imap.message.request.ExpungeRequest;
+import org.apache.james.imap.message.request.GetMetadataRequest;
 import org.apache.james.imap.message.request.GetQuotaRootRequest;
 import org.apache.james.imap.message.request.IdleRequest;
 import org.apache.james.imap.message.request.LogoutRequest;
@@ -48,6 +51,7 @@ import org.apache.james.imap.message.request.StoreRequest;
 import org.apache.james.imap.message.request.SubscribeRequest;
 import org.apache.james.imap.message.request.UnselectRequest;
 import org.apache.james.imap.message.request.UnsubscribeRequest;
+import org.apache.james.imap.message.response.MetadataResponse;
 import org.apache.james.imap.processor.base.SelectedMailboxImpl;
 import org.apache.james.mailbox.exception.MessageRangeException;
 import org.apache.james.mailbox.model.MailboxACL;
@@ -95,11 +99,11 @@ final class CommandExecutor {
     }
 
     private StatusResponse runCatchingFailures(ImapRequest request) throws IOException {
-        String argumentError = findArgumentError(request);
-        if (argumentError != null) {
-            return Responses.createNo(request.getTag(), "CANNOT", argumentError);
-        }
         try {
+            String argumentError = findArgumentError(request);
+            if (argumentError != null) {
+                return Responses.createNo(request.getTag(), "CANNOT", argumentError);
+            }
             if (selected != null) {
                 selected.getAccount().group().setFollowUpQueries(selected.createQueries());
             }
@@ -158,7 +162,8 @@ final class CommandExecutor {
                 prefetchRows(List.of(
                         Queries.createPrefixQuery(Tables.UID_BLOCKS, folderId),
                         Messages.createRangeQuery(folderId, UidBlocks.ALL_UIDS, Limits.DEFAULT_PAGE_ROWS)));
-                yield context.runJamesProcessor(request, new SearchModSeqs(folder)::correctResponse);
+                yield context.runJamesProcessor(
+                        request, response -> Optional.of(new SearchModSeqs(folder).correctResponse(response)));
             }
             default -> runAccountCommand(request);
         };
@@ -172,6 +177,16 @@ final class CommandExecutor {
             when context.findOwnPath(append.getMailboxName()) != null -> runSpeculatively(request);
             case CreateRequest create -> new FolderCommands(context).createFolder(create);
             case SubscribeRequest _, UnsubscribeRequest _ -> runSpeculatively(request);
+            case GetMetadataRequest _ -> {
+                prefetchRows(List.of());
+                // The grammar has no METADATA response without an entry.
+                yield context.runJamesProcessor(
+                        request,
+                        response -> response instanceof MetadataResponse metadata
+                                        && metadata.getMailboxAnnotations().isEmpty()
+                                ? Optional.empty()
+                                : Optional.of(response));
+            }
             case StatusRequest status -> runAfterPrefetch(request, predictFolderQueries(status.getMailboxName()));
             case GetQuotaRootRequest quota -> runAfterPrefetch(request, predictFolderQueries(quota.getMailboxName()));
             case RenameRequest rename -> new FolderCommands(context).renameFolder(rename, selected);
@@ -268,15 +283,31 @@ final class CommandExecutor {
     }
 
     /** Describes an argument that James's parser accepts, but that other sessions could not be sent or could not interpret. */
-    private static @Nullable String findArgumentError(ImapRequest request) {
+    private @Nullable String findArgumentError(ImapRequest request) {
         return switch (request) {
             case StoreRequest store -> findKeywordError(store.getFlags());
             case AppendRequest append -> findKeywordError(append.getFlags());
             case SetACLRequest setAcl
             when setAcl.getAclCommand().getEntryKey().getNameType() == MailboxACL.NameType.group ->
                 "An ACL cannot name a group";
+            case SetACLRequest setAcl
+            when isInOtherDomain(setAcl.getAclCommand().getEntryKey()) ->
+                "An ACL can name only addresses of the same domain";
+            case SubscribeRequest subscribe -> findOwnerError(subscribe.getMailboxName());
+            case UnsubscribeRequest unsubscribe -> findOwnerError(unsubscribe.getMailboxName());
             default -> null;
         };
+    }
+
+    private boolean isInOtherDomain(MailboxACL.EntryKey key) {
+        return key.getNameType() == MailboxACL.NameType.user
+                && !Username.of(key.getName())
+                        .getDomainPart()
+                        .equals(session.getUserName().getDomainPart());
+    }
+
+    private @Nullable String findOwnerError(String mailboxName) {
+        return context.parsePath(mailboxName).getUser() == null ? "The name " + mailboxName + " has no owner" : null;
     }
 
     private static @Nullable String findKeywordError(Flags flags) {

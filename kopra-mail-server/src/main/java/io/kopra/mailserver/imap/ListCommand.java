@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.james.core.Username;
 import org.apache.james.imap.api.ImapConstants;
 import org.apache.james.imap.api.message.StatusDataItems;
@@ -62,7 +63,7 @@ final class ListCommand {
         this.isLsub = request.command().equals(ImapConstants.LSUB_COMMAND);
         this.patterns = request.patterns().stream()
                 .filter(pattern -> !pattern.isEmpty())
-                .map(pattern -> request.reference() + pattern)
+                .flatMap(pattern -> combinePattern(request.reference(), pattern))
                 .toList();
     }
 
@@ -97,6 +98,13 @@ final class ListCommand {
             }
         }
         return Responses.createOk(request, null);
+    }
+
+    /** RFC 3501 allows both readings of a reference that does not end with the delimiter, and clients use both. */
+    private static Stream<String> combinePattern(String reference, String pattern) {
+        return reference.isEmpty() || reference.endsWith(DELIMITER) || pattern.startsWith(DELIMITER)
+                ? Stream.of(reference + pattern)
+                : Stream.of(reference + pattern, reference + DELIMITER + pattern);
     }
 
     private boolean selectsSubscribed() {

@@ -36,6 +36,14 @@ public final class MimeParser {
     private boolean isAtEnd;
     private int partCount;
 
+    /** All that each level of nesting keeps of its header. */
+    private record ContentFields(
+            MimePart.Kind kind,
+            String boundary,
+            MediaType defaultChildType,
+            boolean isBase64,
+            boolean isQuotedPrintable) {}
+
     private MimeParser(ByteRange range, @Nullable Spool decodedMessages, int partCount) throws IOException {
         this.range = range;
         this.lines = new LineReader(range);
@@ -53,14 +61,11 @@ public final class MimeParser {
     private MimePart parsePart(MediaType defaultType, int depth, boolean isMessage) throws IOException {
         partCount++;
         long headerStart = lines.getLineStart();
-        HeaderFields fields = readHeader();
+        ContentFields fields = readHeader(defaultType);
         long bodyStart = lines.getLineStart();
         long headerLineCount = lines.getPrecedingLineCount();
-        MediaType type = MediaType.parseField(fields.findValue("content-type"), defaultType);
-        String encoding = Ascii.toLowerCase(ParameterizedValue.parseField(fields.findValue("content-transfer-encoding"))
-                .value());
-        boolean isEncoded = encoding.equals("base64") || encoding.equals("quoted-printable");
-        MimePart.Kind kind = type.getKind();
+        boolean isEncoded = fields.isBase64 || fields.isQuotedPrintable;
+        MimePart.Kind kind = fields.kind;
         if (depth == 0 && kind == MimePart.Kind.OTHER) {
             return new MimePart(
                     kind, createRange(headerStart, bodyStart), createRange(bodyStart, range.end()), 0, List.of());
@@ -73,7 +78,7 @@ public final class MimeParser {
         }
         List<MimePart> children = new ArrayList<>();
         if (kind == MimePart.Kind.MULTIPART) {
-            parseChildren(type, depth, children);
+            parseChildren(fields, depth, children);
         } else if (kind == MimePart.Kind.MESSAGE && !isEncoded) {
             children.add(parsePart(MediaType.TEXT, depth + 1, /* isMessage= */ true));
         }
@@ -86,7 +91,7 @@ public final class MimeParser {
         bodyStart = Math.min(bodyStart, end);
         ByteRange body = createRange(bodyStart, end);
         if (kind == MimePart.Kind.MESSAGE && isEncoded && decodedMessages != null) {
-            children.add(parseEncodedMessage(body, encoding, decodedMessages, depth + 1));
+            children.add(parseEncodedMessage(body, fields.isBase64, decodedMessages, depth + 1));
         } else if (kind == MimePart.Kind.MULTIPART && children.isEmpty()) {
             ByteRange empty = createRange(end, end);
             children.add(new MimePart(MimePart.Kind.TEXT, empty, empty, 0, List.of()));
@@ -94,28 +99,35 @@ public final class MimeParser {
         return new MimePart(kind, createRange(headerStart, bodyStart), body, lineCount, children);
     }
 
-    private HeaderFields readHeader() throws IOException {
+    private ContentFields readHeader(MediaType defaultType) throws IOException {
         HeaderFields fields = new HeaderFields();
         for (boolean isComplete = false; !isComplete && !isAtEnd && delimiterIndex < 0; readLine()) {
             isComplete = lines.isEmpty();
             fields.addLine(lines);
         }
-        return fields;
+        MediaType type = MediaType.parseField(fields.findValue("content-type"), defaultType);
+        String boundary = type.parameters().getOrDefault("boundary", "").stripTrailing();
+        String encoding = ParameterizedValue.parseField(fields.findValue("content-transfer-encoding"))
+                .value();
+        return new ContentFields(
+                type.getKind(),
+                boundary.length() > MAX_BOUNDARY_CHARS ? "" : boundary,
+                type.subtype().equals("DIGEST") ? MediaType.MESSAGE : MediaType.TEXT,
+                Ascii.equalsIgnoreCase(encoding, "base64"),
+                Ascii.equalsIgnoreCase(encoding, "quoted-printable"));
     }
 
-    private void parseChildren(MediaType type, int depth, List<MimePart> children) throws IOException {
-        String boundary = type.parameters().getOrDefault("boundary", "").stripTrailing();
-        if (boundary.isEmpty() || boundary.length() > MAX_BOUNDARY_CHARS) {
+    private void parseChildren(ContentFields fields, int depth, List<MimePart> children) throws IOException {
+        if (fields.boundary.isEmpty()) {
             return;
         }
-        MediaType childType = type.subtype().equals("DIGEST") ? MediaType.MESSAGE : MediaType.TEXT;
         int ownIndex = delimiters.size();
-        delimiters.add("--" + boundary);
+        delimiters.add("--" + fields.boundary);
         matchDelimiter();
         skipToDelimiter();
         while (delimiterIndex == ownIndex && !isCloseDelimiter) {
             readLine();
-            children.add(parsePart(childType, depth + 1, /* isMessage= */ false));
+            children.add(parsePart(fields.defaultChildType, depth + 1, /* isMessage= */ false));
         }
         delimiters.removeLast();
         if (delimiterIndex == ownIndex) {
@@ -124,9 +136,9 @@ public final class MimeParser {
     }
 
     /** RFC 2046 forbids this encoding, but mail programs send it. The part's own size stays that of the encoded bytes. */
-    private MimePart parseEncodedMessage(ByteRange body, String encoding, Spool output, int depth) throws IOException {
+    private MimePart parseEncodedMessage(ByteRange body, boolean isBase64, Spool output, int depth) throws IOException {
         long start = output.size();
-        try (InputStream input = encoding.equals("base64")
+        try (InputStream input = isBase64
                 ? new Base64InputStream(body.openStream())
                 : new QuotedPrintableInputStream(body.openStream())) {
             input.transferTo(output);

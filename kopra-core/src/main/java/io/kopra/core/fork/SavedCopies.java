@@ -4,11 +4,13 @@ import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.ListSavedCopiesRequest;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ReadSavedCopyRequest;
 import io.kopra.api.proto.ReadSavedCopyResponse;
+import io.kopra.api.proto.Response;
 import io.kopra.api.proto.SavedCopy;
 import io.kopra.api.proto.SavedWrite;
 import io.kopra.core.environment.StoreSnapshot;
@@ -16,6 +18,7 @@ import io.kopra.core.environment.Table;
 import io.kopra.core.model.ClientPositions;
 import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.model.StoredMessages;
+import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupState;
@@ -39,6 +42,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -70,6 +74,7 @@ public final class SavedCopies {
     private final Map<Long, Long> copyIdsByHistoryId = new HashMap<>();
 
     private long lastCheckedCopyId;
+    private boolean isReadingState;
 
     public SavedCopies(NodeRuntime runtime, LocalVoter localVoter, BatchWriter batches, ReplicaCache replicas) {
         this.runtime = runtime;
@@ -308,8 +313,8 @@ public final class SavedCopies {
                 .orElse(null);
     }
 
-    /** Checks one copy in each tick for a deletion of its group. */
-    public void runTick() {
+    /** Checks one copy in each tick for a deletion of its group. {@code callSubmitter} reaches a group of another member. */
+    public void runTick(BiConsumer<Call, Consumer<Response>> callSubmitter) {
         Long copyId = reportedRecords.higherKey(lastCheckedCopyId);
         lastCheckedCopyId = copyId == null ? 0 : copyId;
         SavedCopyRecord record = reportedRecords.get(lastCheckedCopyId);
@@ -321,6 +326,8 @@ public final class SavedCopies {
             if (localVoter.topology().findVoters(localVoter.topology().computeShard(copy.getGroupId())) != null) {
                 replicas.withReplica(
                         copy.getGroupId(), replica -> scheduleErasureIfDeleted(record, replica.getState()));
+            } else if (!isReadingState) {
+                readRemoteState(record, callSubmitter);
             }
         } else if (runtime.environment().clock().getWallMillis() >= copy.getErasureMillis()) {
             deletePages(copy);
@@ -328,6 +335,27 @@ public final class SavedCopies {
                     .setCopy(copy.toBuilder().clearPageCount())
                     .build());
         }
+    }
+
+    /** The copy's next check repeats a read that has failed. */
+    private void readRemoteState(SavedCopyRecord record, BiConsumer<Call, Consumer<Response>> callSubmitter) {
+        Call.Builder call = Call.newBuilder().setIsPrivileged(true);
+        call.getRequestBuilder()
+                .setGroupId(record.getCopy().getGroupId())
+                .getReadBuilder()
+                .addQueriesBuilder()
+                .getExportGroupBuilder()
+                .setOmitsContents(true);
+        isReadingState = true;
+        callSubmitter.accept(call.build(), response -> {
+            isReadingState = false;
+            if (!response.hasError()) {
+                GroupChunk head = StoredMessages.parseMessage(
+                        GroupChunk.parser(), response.getResults(0).getValue());
+                scheduleErasureIfDeleted(
+                        record, StoredMessages.parseMessage(GroupState.parser(), head.getStoredState()));
+            }
+        });
     }
 
     private void scheduleErasureIfDeleted(SavedCopyRecord record, GroupState state) {

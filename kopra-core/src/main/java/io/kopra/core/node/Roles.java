@@ -544,7 +544,7 @@ final class Roles {
         forkResolver.runTick();
         overwrittenEntries.runTick();
         rejectedRows.runTick();
-        savedCopies.runTick();
+        savedCopies.runTick(this::submitCall);
         scrubber.runTick();
         erasureBarrier.runTick();
         erasureResponder.runTick();

@@ -144,16 +144,7 @@ class SavedCopyScenarioTest {
     @Test
     void copyOutlivesAMoveAndARestartAndBlocksErasureUntilItIsAcknowledged() {
         SavedCopy copy = saveCopyAtB();
-        Member newNode = script.cluster.addMachine(B).createMember();
-        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setAdd(newNode)))
-                .isNull();
-        script.awaitSettledMembers();
-        assertThat(script.changeMembership(
-                        A,
-                        MembershipChange.newBuilder()
-                                .setDrain(script.getMachine(B).getName())))
-                .isNull();
-        script.awaitSettledMembers();
+        drainNodeB();
         restartNode(B);
 
         assertThat(forked.listReportedCopies()).containsExactly(copy);
@@ -178,9 +169,12 @@ class SavedCopyScenarioTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void pagesAreErasedFiveDaysAfterTheDeletionOfTheirGroup(boolean isDeleted) {
+    @CsvSource({"true,false", "false,false", "true,true", "false,true"})
+    void pagesAreErasedFiveDaysAfterTheDeletionOfTheirGroup(boolean isDeleted, boolean hasShardLeft) {
         saveCopyAtB();
+        if (hasShardLeft) {
+            drainNodeB();
+        }
         if (isDeleted) {
             CommitRequest.Builder commit = forked.createCommit().setDeleteGroup(DeleteGroup.getDefaultInstance());
             script.awaitSuccesses(List.of(script.execute(
@@ -376,6 +370,19 @@ class SavedCopyScenarioTest {
         script.auditCluster();
 
         assertThat(forked.listReportedCopies()).isEmpty();
+    }
+
+    private void drainNodeB() {
+        Member newNode = script.cluster.addMachine(B).createMember();
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setAdd(newNode)))
+                .isNull();
+        script.awaitSettledMembers();
+        assertThat(script.changeMembership(
+                        A,
+                        MembershipChange.newBuilder()
+                                .setDrain(script.getMachine(B).getName())))
+                .isNull();
+        script.awaitSettledMembers();
     }
 
     private SavedCopy saveCopyAtB() {

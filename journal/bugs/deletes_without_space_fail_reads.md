@@ -28,13 +28,25 @@ It counts towards the majority of a current read, because a position query write
 
 Each such read costs a round trip, since the nodes hold no leases. Writes and watches still get `NO_MAJORITY`.
 
-## What remains
+## The group's own undecided delete
 
 A current read of a group whose own delete is undecided waits for that delete. Some voters have logged it, so a later leader may or may not adopt it, and deciding takes a write.
 A second attempt let a leader that a majority confirms skip its own tail, as it does under leases. The test's read of that group still failed, probably because the WALs fill at
 different times and another site had started an election by then. The change was dropped.
 
+So the leader now avoids such a delete. The WAL always has its next segment ready. A node that finds no space for one still has the whole of its current segment, at least 1 MiB, and sets
+`is_wal_exhausted` in its heartbeats. A leader refuses deletes with `DISK_FULL` while the other voters are no majority, and the entries in flight are decided in the remaining space.
+A leader that is exhausted alone refuses nothing: it stalls, and another site takes over, as before. Earlier releases ignore the field, and never set it.
+
+On three real nodes with no free space, 0.6.0 timed out on the group's current reads at every site. Now the deletes are refused and the reads work.
+
+## What remains
+
+A delete that is larger than the rest of the WAL, a burst that fills it within one heartbeat, or a copy-on-write file system, which has no preallocated space, can still leave an entry undecided.
+A restart with no free space still fails if its replay does not fit in two memtables; it succeeds once there is space.
+
 ## Test
 
 `ExhaustedDiskScenarioTest.servesCurrentReadsWhileADeleteInAnotherGroupWaits` reads every other group at every site.
 `servesCurrentReadsOfIdleGroups` is the control with no delete.
+`refusesDeletesBeforeOneStaysUndecidedAndBlocksItsGroupsReads` covers the refusal. The first test therefore now stalls the WALs with one large delete, and asserts that they are stalled.

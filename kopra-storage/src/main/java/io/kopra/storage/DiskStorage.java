@@ -233,6 +233,11 @@ public final class DiskStorage implements Storage, Closeable {
     }
 
     @Override
+    public boolean isWalExhausted() {
+        return isDiskFull() && engine.lacksNextWalSegment();
+    }
+
+    @Override
     public long getStoredBytes() {
         StoreStatistics statistics = store.groups().readStatistics();
         return Math.max(0, statistics.tableFileBytes() - statistics.pendingCompactionBytes());

@@ -26,6 +26,7 @@ public final class StorageEngine implements Closeable {
     private final long maxWalBytes;
 
     private long appendedSequence;
+    private volatile boolean lacksNextWalSegment;
     private volatile long syncedSequence;
     private volatile StoreProgress appliedProgress;
 
@@ -128,9 +129,16 @@ public final class StorageEngine implements Closeable {
                 }
             }
             wal.prepareSegment();
+            lacksNextWalSegment = false;
         } catch (DiskFullException e) {
             // Nothing waits for this work yet, and the next call repeats it.
+            lacksNextWalSegment = true;
         }
+    }
+
+    /** Returns whether the last {@link #runMaintenance} has found no space. Any thread may call this. */
+    public boolean lacksNextWalSegment() {
+        return lacksNextWalSegment;
     }
 
     /** Marks a clean end of the WAL, so that later corruption of the last batches is not taken for a torn end. */

@@ -29,6 +29,9 @@ final class StoragePipeline {
     /** Maintenance also runs whenever this much has been appended. */
     private static final long MAINTENANCE_INTERVAL_BYTES = 4 << 20;
 
+    /** On a full disk, maintenance must notice early that the WAL has entered its last segment. */
+    private static final long FULL_DISK_MAINTENANCE_INTERVAL_BYTES = 64 << 10;
+
     interface Task {
         void runTask() throws IOException, InterruptedException;
     }
@@ -168,7 +171,8 @@ final class StoragePipeline {
                 previous.syncNanos() + syncNanos,
                 previous.batchCount() + batchCount,
                 writtenBytes);
-        if (writtenBytes / MAINTENANCE_INTERVAL_BYTES != previous.writtenBytes() / MAINTENANCE_INTERVAL_BYTES) {
+        long intervalBytes = diskSpace.isDiskFull() ? FULL_DISK_MAINTENANCE_INTERVAL_BYTES : MAINTENANCE_INTERVAL_BYTES;
+        if (writtenBytes / intervalBytes != previous.writtenBytes() / intervalBytes) {
             LockSupport.unpark(maintenanceThread);
         }
     }

@@ -127,6 +127,7 @@ public final class FailureDetector {
                 .addAllProcedureNames(topology.getProcedureNames())
                 .addAllQuarantinedProcedureNames(topology.getQuarantinedProcedureNames())
                 .setIsDiskFull(runtime.environment().storage().isDiskFull())
+                .setIsWalExhausted(runtime.environment().storage().isWalExhausted())
                 .setTimedWriteCount(runtime.events().getCount(EventCounts.Event.TIMED_WRITES))
                 .setLateWriteCount(runtime.events().getCount(EventCounts.Event.LATE_WRITES))
                 .addAllDistanceMicros(Collections.nCopies(topology.getSiteCount(), 0));

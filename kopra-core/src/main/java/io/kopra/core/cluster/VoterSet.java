@@ -157,6 +157,13 @@ public final class VoterSet {
         return SiteSets.countSites(isOwnDiskFull ? SiteSets.remove(sites, ownSite) : sites) >= getMajority();
     }
 
+    /** Returns whether so many voters are about to stop logging that a new entry, even a delete, could stay undecided. */
+    public boolean hasExhaustedMajority(boolean isOwnWalExhausted) {
+        int sites = selectSites(peer -> peer.canRead() && !peer.lastHeartbeat.getIsWalExhausted());
+        int loggingCount = SiteSets.countSites(isOwnWalExhausted ? SiteSets.remove(sites, ownSite) : sites);
+        return loggingCount < getMajority() && hasReadableMajority();
+    }
+
     /** Returns the voting sites that are this node or a peer that matches {@code filter}. */
     public int selectSites(Predicate<Peer> filter) {
         return selectMemberSites(filter) & getVotingSites();

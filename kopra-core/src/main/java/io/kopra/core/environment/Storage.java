@@ -50,6 +50,11 @@ public interface Storage {
     /** Returns whether free disk space is below the reserve that deletes, compaction and recovery need. */
     boolean isDiskFull();
 
+    /** Returns whether the WAL has found no space for its next segment, so that it takes only a few more batches. */
+    default boolean isWalExhausted() {
+        return false;
+    }
+
     /** Returns the size of the store's files, without their garbage. */
     default long getStoredBytes() {
         return 0;

@@ -389,6 +389,13 @@ public final class WritePipeline {
             } else if (setsPlacement) {
                 return takePlacementInput(replica, voters, call, inputs);
             } else if (!hasSpace
+                    && voters.hasExhaustedMajority(
+                            runtime.environment().storage().isWalExhausted())) {
+                // An entry that stays undecided would block the group's current reads.
+                call.sendError(
+                        ErrorCode.DISK_FULL,
+                        "Too few of the group's voters have disk space for their WAL, which even a delete needs");
+            } else if (!hasSpace
                     && BackupCuts.maySaveRows(
                             call.getCall(), topology.getShardMap().getBackup())) {
                 call.sendError(

@@ -4,12 +4,17 @@ import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
+import io.kopra.api.ConditionalWriteBuilder;
+import io.kopra.api.Key;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,16 +49,31 @@ class ExhaustedDiskScenarioTest {
     @Test
     void servesCurrentReadsWhileADeleteInAnotherGroupWaits() {
         exhaustDisks();
-        String undecidedGroupId = IDLE_GROUP_IDS.stream()
-                .filter(groupId -> deleteGroup(groupId).hasError())
-                .findFirst()
-                .orElseThrow();
+        String undecidedGroupId = IDLE_GROUP_IDS.getFirst();
+        submitDeleteAboveSegmentSize(undecidedGroupId);
         script.runFor(2 * LEASE_NANOS);
+        assertThat(script.cluster.getMachines())
+                .allMatch(machine -> machine.getStatus().getIsWalStalled());
 
         assertReadSucceeds(GROUP_ID, "while a delete waits for WAL space");
         IDLE_GROUP_IDS.stream()
                 .filter(groupId -> !groupId.equals(undecidedGroupId))
                 .forEach(groupId -> assertReadSucceeds(groupId, "while a delete waits for WAL space"));
+    }
+
+    @Test
+    void refusesDeletesBeforeOneStaysUndecidedAndBlocksItsGroupsReads() {
+        exhaustDisks();
+
+        for (String groupId : IDLE_GROUP_IDS) {
+            Response response = deleteGroup(groupId);
+            if (response.hasError()) {
+                assertThat(response.getError().getCode()).isEqualTo(ErrorCode.DISK_FULL);
+                assertReadSucceeds(groupId, "after the refusal of its delete");
+                return;
+            }
+        }
+        fail("No delete was refused");
     }
 
     private void exhaustDisks() {
@@ -64,6 +84,24 @@ class ExhaustedDiskScenarioTest {
             machine.getHardware().store.setExhausted(true);
         }
         script.runFor(LEASE_NANOS);
+    }
+
+    /** No WAL segment that exists has room for it. */
+    private void submitDeleteAboveSegmentSize(String groupId) {
+        Key prefix = Key.fromText("absent");
+        script.testbed.checker().allowUnmodeledWrites(groupId, prefix.getPrefixRange());
+        ConditionalWriteBuilder write = new ConditionalWriteBuilder();
+        IntStream.range(0, 40).forEach(index -> write.deleteRow(prefix.appendElements(index, "k".repeat(3_000))));
+        CommitRequest.Builder commit = script.testbed
+                .client()
+                .createCommit(script.testbed.registry().allocateId())
+                .setConditionalWrite(write.build());
+        assertThat(script.submit(
+                                A,
+                                script.createRequest(groupId).setCommit(commit).build())
+                        .awaitResponse()
+                        .hasError())
+                .isTrue();
     }
 
     private Response deleteGroup(String groupId) {

@@ -69,6 +69,10 @@ public final class SimulatedDisk implements WalDirectory {
         this.isExhausted = isExhausted;
     }
 
+    boolean isExhausted() {
+        return isExhausted;
+    }
+
     public long countBytes() {
         return files.values().stream().mapToLong(SimulatedFile::getSizeBytes).sum();
     }

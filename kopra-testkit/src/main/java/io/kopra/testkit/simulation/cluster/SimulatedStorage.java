@@ -94,6 +94,12 @@ final class SimulatedStorage implements Storage {
         return hardware.fullDisk.isSuspended();
     }
 
+    /** Maintenance runs only after a write, so the engine does not notice new space by itself. */
+    @Override
+    public boolean isWalExhausted() {
+        return hardware.disk.isExhausted() && engine.lacksNextWalSegment();
+    }
+
     @Override
     public long getStoredBytes() {
         return hardware.storedBytes;

@@ -32,5 +32,7 @@ A stop now [discards the version's classes](stopped_call_fails_later_calls.md), 
 A stopped call now throws at the entry of any method, lambdas included, once it has allocated a further 512 KiB or entered 65,536 methods. `finally` blocks get that allowance again after each throw.
 This stops `Stream.generate` with a callback of the jar, for memory and for a timeout. The tests are the cases `allocate-in-callback` and `spin-in-callback` of `SupervisedProcedureTest`.
 
-**Still open:** code that never enters the jar, such as `"x".repeat(1 << 30)`, reflection or native code. No check can run there. Surviving the `OutOfMemoryError` is unsafe, because any thread of the node can get it instead.
+The first version checked only lambdas and methods that call or allocate. A tester ended a node with a reference to a getter in `Stream.iterate` (`method_reference_escapes_call_limits`), so every method has the check now.
+
+**Still open:** the threads of a parallel stream, which belong to no call, and code that never enters the jar, such as `"x".repeat(1 << 30)`, reflection or native code. No check can run there. Surviving the `OutOfMemoryError` is unsafe, because any thread of the node can get it instead.
 The one complete fix runs every call of a jar in a child process, [at this cost](../procedure-isolation.md).

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.kopra.api.Counters;
 import io.kopra.api.Key;
 import io.kopra.api.Procedure;
 import io.kopra.api.Transaction;
@@ -29,8 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,13 +42,17 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ProcedureTimeoutTest {
     private static final Duration PROCEDURE_TIMEOUT = Duration.ofMillis(100);
     private static final Key COUNT_KEY = Key.fromText("count");
-    private static final CountDownLatch RELEASED = new CountDownLatch(1);
+    private static final long OWN_PID = ProcessHandle.current().pid();
 
-    /** Each permit blocks one load of a class until the last test has ended. */
+    /** Each permit blocks one load of a class until the test has ended. */
     private static final Semaphore STALLED_LOADS = new Semaphore(0);
 
-    private static NodeServer server;
-    private static KopraClient client;
+    private static volatile CountDownLatch released = new CountDownLatch(1);
+
+    /** Each test has its own, because a stopped call moves the later ones to a child process, which lacks the static fields. */
+    private NodeServer server;
+
+    private KopraClient client;
 
     enum Delay {
         NONE,
@@ -70,15 +75,15 @@ class ProcedureTimeoutTest {
             switch (Delay.valueOf(argument.toStringUtf8())) {
                 case NONE -> {}
                 case COMPUTING -> {
-                    while (RELEASED.getCount() > 0) {
+                    while (released.getCount() > 0) {
                         Thread.onSpinWait();
                     }
                 }
-                case BLOCKING -> Uninterruptibles.awaitUninterruptibly(RELEASED);
+                case BLOCKING -> Uninterruptibles.awaitUninterruptibly(released);
                 case CLASS_LOADING -> loadClass();
             }
             transaction.addLong(COUNT_KEY, 1);
-            return ByteString.EMPTY;
+            return Counters.encodeCounter(OWN_PID);
         }
 
         private static void loadClass() {
@@ -86,7 +91,7 @@ class ProcedureTimeoutTest {
                 @Override
                 protected Class<?> findClass(String name) {
                     if (STALLED_LOADS.tryAcquire()) {
-                        Uninterruptibles.awaitUninterruptibly(RELEASED);
+                        Uninterruptibles.awaitUninterruptibly(released);
                     }
                     return Delay.class;
                 }
@@ -99,8 +104,14 @@ class ProcedureTimeoutTest {
         }
     }
 
-    @BeforeAll
-    static void startNode(@TempDir Path directory) throws Exception {
+    private static void resetDelays() {
+        released = new CountDownLatch(1);
+        STALLED_LOADS.drainPermits();
+    }
+
+    @BeforeEach
+    void startNode(@TempDir Path directory) throws Exception {
+        resetDelays();
         String address = TestPorts.reserveAddress();
         Timing defaults = Timing.DEFAULT;
         server = NodeServer.start(NodeConfig.newBuilder("a1", address, directory.resolve("a1"))
@@ -127,12 +138,15 @@ class ProcedureTimeoutTest {
         }
         client = new KopraClient(config);
         // The first call needs more CPU time than this test's short timeout may allow.
-        waitUntil("the node is warm", () -> callProcedure("warm-up", Delay.NONE) instanceof CommitOutcome.Committed);
+        waitUntil(
+                "the node runs a call itself",
+                () -> callProcedure("warm-up", Delay.NONE) instanceof CommitOutcome.Committed committed
+                        && Counters.decodeCounter(committed.result()) == OWN_PID);
     }
 
-    @AfterAll
-    static void stopNode() throws IOException {
-        RELEASED.countDown();
+    @AfterEach
+    void stopNode() throws IOException {
+        released.countDown();
         client.close();
         server.close();
     }
@@ -183,7 +197,7 @@ class ProcedureTimeoutTest {
         assertThat(STALLED_LOADS.availablePermits()).isZero();
     }
 
-    private static CommitOutcome callProcedure(String groupId, Delay delay) {
+    private CommitOutcome callProcedure(String groupId, Delay delay) {
         return client.callProcedure(groupId, DelayedIncrement.NAME, encodeDelay(delay), TIMEOUT);
     }
 

@@ -18,6 +18,7 @@ import io.kopra.core.proto.ResultErasure;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.RowView;
 import io.kopra.core.runtime.NodeRuntime;
+import io.kopra.core.transaction.OutboxKeys;
 import io.kopra.core.transaction.RowSpace;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,7 +46,7 @@ public final class ErasureSweeper {
     private static final int MAX_PENDING_SWEEPS = 64;
     private static final int MAX_ATTEMPT_COUNT = 3;
 
-    private static final int MAX_NAMED_RECEIVERS = 20;
+    private static final int MAX_NAMED_GROUPS = 20;
 
     /** {@code sequencePosition} is that of its message at the sender, or 0 if that is unknown. */
     private record Letter(ByteString id, long sequencePosition) {
@@ -90,28 +91,51 @@ public final class ErasureSweeper {
 
     /**
      * Erases the results of the earlier transactions of all stored groups, and the dead letters between deleted groups. {@code
-     * onFinished} gets null, or the reason for a failure. A live group's dead letter from a deleted sender is such a reason: it is
-     * an acknowledged message, so only an operator may discard it.
+     * onFinished} gets null, or the reason for a failure. A deleted sender's message that is still queued, or is a live group's
+     * dead letter, is such a reason: it is acknowledged, so only an operator may discard it.
      */
     public void eraseResults(Consumer<@Nullable String> onFinished) {
+        Set<String> senderIds = new TreeSet<>();
         Set<String> receiverIds = new TreeSet<>();
-        replicas.storeAllReplicas(new GroupPass(
-                runtime,
-                header -> header.getLastPosition() > 0,
-                MAX_PENDING_ERASURES,
-                (String groupId, Consumer<@Nullable String> onGroupFinished) -> new GroupSweep(
-                                groupId, onGroupFinished, () -> {
-                                    if (receiverIds.size() < MAX_NAMED_RECEIVERS) {
-                                        receiverIds.add(groupId);
-                                    }
-                                })
-                        .eraseResults(ResultErasure.getDefaultInstance()),
-                failure -> onFinished.accept(
-                        failure != null || receiverIds.isEmpty()
-                                ? failure
-                                : "Groups keep dead letters that were sent before their senders' deletion, such as "
-                                        + String.join(", ", receiverIds)
-                                        + "; replay or discard those with `kopra dead-letter`"))::advancePass);
+        replicas.storeAllReplicas(
+                new GroupPass(
+                                runtime,
+                                header -> header.getLastPosition() > 0,
+                                MAX_PENDING_ERASURES,
+                                (String groupId, Consumer<@Nullable String> onGroupFinished) -> new GroupSweep(
+                                                groupId, onGroupFinished, () -> addGroupId(receiverIds, groupId))
+                                        .awaitDeliveries(1, () -> addGroupId(senderIds, groupId)),
+                                failure -> onFinished.accept(
+                                        failure != null ? failure : describeKeptMessages(senderIds, receiverIds)))
+                        ::advancePass);
+    }
+
+    private static void addGroupId(Set<String> groupIds, String groupId) {
+        if (groupIds.size() < MAX_NAMED_GROUPS) {
+            groupIds.add(groupId);
+        }
+    }
+
+    private static @Nullable String describeKeptMessages(Set<String> senderIds, Set<String> receiverIds) {
+        if (!senderIds.isEmpty()) {
+            return "Groups have undelivered messages from before their deletion, such as "
+                    + String.join(", ", senderIds) + "; repeat the command once those are delivered";
+        }
+        return receiverIds.isEmpty()
+                ? null
+                : "Groups keep dead letters that were sent before their senders' deletion, such as "
+                        + String.join(", ", receiverIds) + "; replay or discard those with `kopra dead-letter`";
+    }
+
+    private static boolean hasMessageBefore(long sequencePosition, RowView rows) {
+        return rows
+                .scanRows(Scan.newBuilder()
+                        .setRange(RowSpace.OUTBOX_MESSAGES.encodeRange(KeyRanges.ALL_KEYS))
+                        .setLimit(1)
+                        .build())
+                .getRowsList()
+                .stream()
+                .anyMatch(row -> OutboxKeys.decodeSequence(row.getKey()).getPosition() < sequencePosition);
     }
 
     private void scheduleSweep() {
@@ -160,7 +184,34 @@ public final class ErasureSweeper {
                     _ -> eraseDeadLetters(ByteString.EMPTY));
         }
 
-        void eraseResults(ResultErasure step) {
+        /** Waits a few leases for the messages from before the group's deletion, and then erases its results in any case. */
+        void awaitDeliveries(int attemptNumber, Runnable onMessageKept) {
+            Consumer<Boolean> onChecked = hasMessage -> {
+                if (hasMessage && attemptNumber < MAX_ATTEMPT_COUNT) {
+                    runtime.timers()
+                            .scheduleAfter(
+                                    runtime.intervals().leaseNanos(),
+                                    () -> awaitDeliveries(attemptNumber + 1, onMessageKept));
+                    return;
+                }
+                if (hasMessage) {
+                    onMessageKept.run();
+                }
+                eraseResults(ResultErasure.getDefaultInstance());
+            };
+            replicas.withReplica(groupId, replica -> {
+                GroupState state = replica.getState();
+                if (replica.hasRows() && state.hasLastDeletion() && state.getOutboxMessageCount() > 0) {
+                    long position = OutboxKeys.computeSequencePosition(
+                            state, state.getLastDeletion().getLogPosition());
+                    replicas.queryRows(replica, rows -> hasMessageBefore(position, rows), onChecked);
+                } else {
+                    onChecked.accept(false);
+                }
+            });
+        }
+
+        private void eraseResults(ResultErasure step) {
             if (ShardRecords.isSystemGroup(groupId)) {
                 onFinished.accept(null);
                 return;

@@ -22,7 +22,7 @@ public final class CancellationChecks {
         }
     }
 
-    /** Starts each lambda, and each method that calls another or allocates. */
+    /** Starts each method. */
     public static void checkMethodEntry() {
         RunningCall call = RunningCall.findCurrentCall();
         if (call != null) {

@@ -38,7 +38,6 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
-import java.lang.reflect.AccessFlag;
 import java.net.JarURLConnection;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -267,13 +266,8 @@ final class InstrumentingClassLoader extends URLClassLoader {
             builder.invokestatic(CHECKPOINTS, "startInitializer", MTD_void);
         }
         Label startLabel = builder.newBoundLabel();
-        // A lambda's method is synthetic, and a loop in the JDK may call it.
-        if (insertsChecks
-                && (code.parent().orElseThrow().flags().has(AccessFlag.SYNTHETIC)
-                        || code.elementStream()
-                                .anyMatch(element -> element instanceof InvokeInstruction
-                                        || element instanceof NewPrimitiveArrayInstruction
-                                        || element instanceof NewReferenceArrayInstruction))) {
+        // A loop in the JDK may call any method, even a getter.
+        if (insertsChecks) {
             builder.invokestatic(CHECKPOINTS, "checkMethodEntry", MTD_void);
         }
         Set<Label> earlierLabels = new HashSet<>();

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Increments a counter, does what its argument names, and returns the id of its process. It has no nested class. */
@@ -60,6 +61,10 @@ public final class MisbehavingProcedure implements Procedure {
         return Counters.encodeCounter(ProcessHandle.current().pid());
     }
 
+    private MisbehavingProcedure getSelf() {
+        return this;
+    }
+
     private static int readRecursively(Transaction transaction) {
         return transaction.getValue(Key.fromText("absent")) == null ? 0 : 1 + readRecursively(transaction);
     }
@@ -91,6 +96,10 @@ public final class MisbehavingProcedure implements Procedure {
             case "allocate-objects-recursively" -> retained.add(createTree(21, false));
             case "allocate-in-callback" ->
                 retained.add(Stream.generate(() -> new long[100]).limit(100_000).toList());
+            case "allocate-in-method-reference" ->
+                retained.add(Stream.iterate(new MisbehavingProcedure(), MisbehavingProcedure::getSelf)
+                        .limit(10_000_000)
+                        .collect(Collectors.toList()));
             case "spin-in-callback" -> retained.add(Stream.generate(() -> "").anyMatch(text -> text == null));
             case "allocate-in-library" -> retained.add(ByteBuffer.allocate(1 << 30));
             case "allocate-repeatedly" -> {

@@ -166,6 +166,7 @@ class SupervisedProcedureTest {
                 "allocate-negative-rows",
                 "allocate-repeatedly",
                 "allocate-in-callback",
+                "allocate-in-method-reference",
                 "allocate-garbage"
             })
     void stopsACallThatAllocatesTooMuchAndReturnsItsShare(String action) {

@@ -166,8 +166,31 @@ class DeadLetterScenarioTest {
         script.auditCluster();
     }
 
+    @Test
+    void erasureFailsWhileADeletedGroupHasAnUndeliveredMessage() {
+        script.createGroups(List.of("receiver"));
+        Runnable deliver = script.dropMessages(
+                sent -> sent.isAccept() && sent.body().groupId().equals("receiver"));
+        sendMessages(List.of("receiver"));
+        commitToGroups(List.of(GROUP_ID), DELETION);
+        List<Optional<String>> failures = startErasure();
+        script.runFor(3 * LEASE_NANOS);
+        deliver.run();
+
+        script.runUntil(() -> !failures.isEmpty());
+
+        assertThat(failures.getFirst()).get().asString().contains("undelivered messages", GROUP_ID);
+        assertThat(eraseResults()).isEmpty();
+    }
+
     /** Returns the reason for a failure. */
     private Optional<String> eraseResults() {
+        List<Optional<String>> failures = startErasure();
+        script.runUntil(() -> !failures.isEmpty());
+        return failures.getFirst();
+    }
+
+    private List<Optional<String>> startErasure() {
         List<Optional<String>> failures = new ArrayList<>();
         script.getMachine(A)
                 .runOnNode(node -> node.prepareErasure(
@@ -175,8 +198,7 @@ class DeadLetterScenarioTest {
                                 .setErasesResults(true)
                                 .build(),
                         failure -> failures.add(Optional.ofNullable(failure))));
-        script.runUntil(() -> !failures.isEmpty());
-        return failures.getFirst();
+        return failures;
     }
 
     private void createDeadLetters(List<String> receiverIds) {

@@ -9,7 +9,7 @@ A comparison of 0.5.0 with the sources of gRPC and Netty found these mismatches.
 | `AdminClient` kept a silent connection: 30 of 30 calls failed in 90 s | gRPC keepalives | 10 of 30, then a new connection |
 | A connection outlived its intermediate CA | It expires with its chain. An issuer that had expired before the handshake is ignored, since it was not on the verified path | Refused |
 | An expired certificate resumed a session | No session tickets. Connections are long-lived, and a restarted node had none anyway | Fails in the handshake |
-| Peers never changed their traffic keys | A link replaces its connection after 64 GiB, as it does for a certificate. Clients' connections have no such limit yet | `PeerNetworkTest` |
+| Peers never changed their traffic keys | A link replaces its connection after 64 GiB, as it does for a certificate. Clients' connections [got it later](bugs/client_connections_never_change_keys.md) | `PeerNetworkTest` |
 
 **A deadline only shortens `timeout_millis`.** If it replaced the default, a watch through `Execute` with a deadline of 30 s would end with `DEADLINE_EXCEEDED`, instead of an empty response after 10 s.
 

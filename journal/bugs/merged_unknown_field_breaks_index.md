@@ -8,7 +8,7 @@
 
 **Fix.** It reads the concatenation of a singular message field's occurrences.
 
-**Not covered.** The stored schema does not say which fields share a `oneof`, so a merge that sets another member of one leaves the earlier member indexed. An index that already lacks a row needs `dropIndex` and a new build.
+**Not covered.** The stored schema does not say which fields share a `oneof`, so a merge that sets another member of one leaves the earlier member indexed; [queries skip that entry](oneof_merge_keeps_index_entry.md). An index that already lacks a row needs `dropIndex` and a new build.
 
 **Cost.** None.
 

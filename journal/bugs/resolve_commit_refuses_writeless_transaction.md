@@ -12,7 +12,10 @@
 - Sending a commit. Each read-only run would cost a Paxos round, and with a base position it could be refused on a busy group.
 - Encoding the position and the history id in the id, which would return exactly the first outcome. They take 127 bits, so half of all ids that an application builds from random bytes would pass for committed. That loses data.
 
-**Not covered.** The position differs from the first outcome's. A gRPC client that resolves such an id still gets a refusal.
+**Not covered.** The position differs from the first outcome's.
+
+**`writeless_id_is_refused_over_grpc`.** At first only the Java client knew those bits. The leader now gives a resolution of such an id the same answer, and records nothing. A leader of 0.6.0 still refuses it.
+The test is `EvaluatorTest.resolvesTheIdOfATransactionWithoutARequestAsCommitted`.
 
 **Cost.** None. These ids have 24 bits of sequence for each millisecond, instead of 80.
 

@@ -19,6 +19,11 @@ public record TransactionId(ByteString bytes) {
     public static final int SIZE_BYTES = 16;
 
     private static final byte NAMED_MARKER = (byte) 0xFF;
+    private static final int TIME_BYTES = 6;
+
+    /** Follows the creation time in the id of a transaction that was never sent. A random id has it with a chance of 2^-56. */
+    private static final ByteString UNSENT_MARKER = ByteString.fromHex("9d41e7b25c08f3");
+
     private static final String TEXT_PREFIX = "txn-";
     private static final Pattern TEXT_PATTERN = Pattern.compile(TEXT_PREFIX + "[0-9a-fA-F]{32}");
 
@@ -34,6 +39,14 @@ public record TransactionId(ByteString bytes) {
     /** Returns an id that depends only on the arguments. */
     public static TransactionId generateId(long creationTimeMillis, RandomGenerator random) {
         return encodeId(creationTimeMillis, (short) random.nextInt(), random.nextLong());
+    }
+
+    /** Returns an id for a transaction function that has committed without writes, and so without a request. */
+    public static TransactionId generateUnsentId(long creationTimeMillis) {
+        ByteString bytes = generateId(creationTimeMillis).bytes();
+        return new TransactionId(bytes.substring(0, TIME_BYTES)
+                .concat(UNSENT_MARKER)
+                .concat(bytes.substring(TIME_BYTES + UNSENT_MARKER.size())));
     }
 
     /** Returns the named id of {@code name}: 0xFF, then bytes 1 to 15 of the SHA-256 of its UTF-8. */
@@ -57,6 +70,11 @@ public record TransactionId(ByteString bytes) {
 
     public boolean isNamed() {
         return bytes.byteAt(0) == NAMED_MARKER;
+    }
+
+    /** Returns whether this is a result of {@link #generateUnsentId}. */
+    public boolean isUnsent() {
+        return !isNamed() && bytes.substring(TIME_BYTES).startsWith(UNSENT_MARKER);
     }
 
     /** Returns the creation time in Unix milliseconds. Meaningless for a named id. */

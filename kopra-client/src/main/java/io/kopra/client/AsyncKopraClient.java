@@ -76,7 +76,7 @@ public final class AsyncKopraClient implements AutoCloseable {
      */
     public CompletableFuture<CommitOutcome> resolveCommit(
             String groupId, TransactionId transactionId, Duration timeout) {
-        if (Requests.isUnsentId(transactionId)) {
+        if (transactionId.isUnsent()) {
             return CompletableFuture.completedFuture(
                     new CommitOutcome.Committed(transactionId, 0, HistoryIds.NONE, ByteString.EMPTY));
         }

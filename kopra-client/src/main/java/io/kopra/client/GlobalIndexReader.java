@@ -45,7 +45,7 @@ public final class GlobalIndexReader<R extends Message> {
         int batchSize = Math.max(1, Math.min(selection.getLimit(), MAX_CONCURRENT_READS));
         for (List<Row> batch : Iterables.partition(entries, batchSize)) {
             checkEntries(batch, readTimeout, (reference, row) -> {
-                if (row != null && matches.size() < selection.getLimit()) {
+                if (row != null && !index.isSuperseded(reference, row) && matches.size() < selection.getLimit()) {
                     matches.add(new Match<>(reference.groupId(), row, reference.entryKey()));
                 }
             });

@@ -8,6 +8,7 @@ import io.kopra.api.Limits;
 import io.kopra.api.ReadTransaction;
 import io.kopra.api.ReadVersion;
 import io.kopra.api.Transaction;
+import io.kopra.api.TransactionId;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ReadRequest;
@@ -116,7 +117,7 @@ record TransactionRunner(Dispatcher dispatcher, String groupId) {
         if (!transaction.hasWrites()) {
             return new TransactionResult<>(
                     new Committed(
-                            Requests.generateUnsentId(),
+                            TransactionId.generateUnsentId(System.currentTimeMillis()),
                             reader.getVersion().position(),
                             reader.getVersion().historyId(),
                             ByteString.EMPTY),

@@ -60,9 +60,14 @@ public final class GlobalIndex<R extends Message> {
 
     /** Returns the row if {@code value}, the present value of the reference's row, still has the entry. */
     public @Nullable R parseMatchingRow(Reference reference, @Nullable ByteString value) {
-        ByteString entryKey = reference.entryKey().bytes();
-        boolean hasEntry =
-                layout.computeValueKeys(value).stream().anyMatch(valueKey -> entryKey.startsWith(valueKey.bytes()));
-        return value != null && hasEntry ? table.parseRow(value) : null;
+        return value != null && layout.hasEntry(value, reference.entryKey()) ? table.parseRow(value) : null;
+    }
+
+    /**
+     * Returns whether a later member of a {@code oneof} replaces the entry's field in {@code row}, a result of {@link
+     * #parseMatchingRow}. A query skips such an entry. It must not be deleted, since writers take it to exist.
+     */
+    public boolean isSuperseded(Reference reference, R row) {
+        return table.hasOneofField(layout) && !layout.hasEntry(row.toByteString(), reference.entryKey());
     }
 }

@@ -48,6 +48,12 @@ record IndexLayout(IndexDefinition definition, Key keyPrefix) {
         return keys.size() == 1 ? Set.of(keys.get(0)) : new LinkedHashSet<>(keys);
     }
 
+    /** Returns whether {@code row} has the index's values of {@code entryKey}. */
+    boolean hasEntry(@Nullable ByteString row, Key entryKey) {
+        return computeValueKeys(row).stream()
+                .anyMatch(valueKey -> entryKey.bytes().startsWith(valueKey.bytes()));
+    }
+
     /** {@code primaryKey} is the row's key without the table's name. */
     Key createEntryKey(Key valueKey, String groupId, ByteString primaryKey) {
         Key key = Key.fromBytes((isGlobal() ? valueKey.appendElements(groupId) : valueKey)

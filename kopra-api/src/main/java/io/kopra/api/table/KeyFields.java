@@ -51,6 +51,21 @@ final class KeyFields {
         return field;
     }
 
+    /** Returns whether {@code field}, or a message that contains it, is a member of a {@code oneof}. */
+    static boolean isInOneof(Descriptor rowType, KeyField field) {
+        Descriptor messageType = rowType;
+        for (KeyField.Step step : field.getPathList()) {
+            FieldDescriptor descriptor = messageType.findFieldByNumber(step.getFieldNumber());
+            if (descriptor.getRealContainingOneof() != null) {
+                return true;
+            }
+            if (descriptor.getType() == FieldDescriptor.Type.MESSAGE) {
+                messageType = descriptor.getMessageType();
+            }
+        }
+        return false;
+    }
+
     static boolean isRepeated(KeyField field) {
         return field.getPathList().stream().anyMatch(KeyField.Step::getIsRepeated);
     }

@@ -12,12 +12,16 @@ import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Queries of an index in one group. Entries are ordered by the index's fields and then by the primary key, and a {@link
  * Selection} may name both. A query throws {@link Table#INDEX_NOT_READY} unless the group has finished the index.
  */
 public final class LocalIndex<R extends Message> {
+    /** Bounds the rows in memory to 100 MiB. */
+    private static final int MAX_CHECKED_ROWS = 100;
+
     private final Table<R> table;
     private final IndexLayout layout;
     private final List<KeyField> keyFields;
@@ -29,7 +33,7 @@ public final class LocalIndex<R extends Message> {
                 Iterables.concat(layout.definition().getFieldsList(), table.getPrimaryKeyFields()));
     }
 
-    /** Reads only the index, one page at a time. */
+    /** Reads only the index, one page at a time. For an index on a member of a {@code oneof}, it checks each entry's row too. */
     public Iterable<IndexEntry<R>> iterateEntries(ReadTransaction transaction, Selection selection) {
         String name = layout.definition().getName();
         if (!table.isIndexReady(transaction, name)) {
@@ -38,8 +42,38 @@ public final class LocalIndex<R extends Message> {
                     "The group has not finished index '%s' of table '%s'; call buildIndexes until it returns true"
                             .formatted(name, table.getName()));
         }
-        return Iterables.transform(
-                selection.iterateRows(createScan(selection), transaction::scanPage), this::parseEntry);
+        Iterable<IndexEntry<R>> entries = Iterables.transform(
+                selection.withLimit(Integer.MAX_VALUE).iterateRows(createScan(selection), transaction::scanPage),
+                this::parseEntry);
+        if (table.hasOneofField(layout)) {
+            int batchSize = Math.max(1, Math.min(selection.getLimit(), MAX_CHECKED_ROWS));
+            entries = Iterables.concat(Iterables.transform(
+                    Iterables.partition(entries, batchSize), batch -> skipSupersededEntries(transaction, batch)));
+        }
+        return Iterables.limit(entries, selection.getLimit());
+    }
+
+    /** Parsing a row keeps only the last member of each {@code oneof}. */
+    private List<IndexEntry<R>> skipSupersededEntries(ReadTransaction transaction, List<IndexEntry<R>> entries) {
+        List<@Nullable ByteString> values = transaction.getValues(createRowKeys(entries));
+        List<IndexEntry<R>> matchingEntries = new ArrayList<>();
+        for (int index = 0; index < entries.size(); index++) {
+            ByteString value = values.get(index);
+            // readRows reports the entry of an absent row.
+            if (value == null
+                    || layout.hasEntry(
+                            table.parsePartialRow(value).toByteString(),
+                            entries.get(index).key())) {
+                matchingEntries.add(entries.get(index));
+            }
+        }
+        return matchingEntries;
+    }
+
+    private List<Key> createRowKeys(List<IndexEntry<R>> entries) {
+        return entries.stream()
+                .map(entry -> table.createKey(entry.primaryKey().toArray()))
+                .toList();
     }
 
     public List<IndexEntry<R>> readEntries(ReadTransaction transaction, Selection selection) {
@@ -48,9 +82,7 @@ public final class LocalIndex<R extends Message> {
 
     /** Returns the row of each entry, so a row with a repeated field appears once for each selected value. */
     public List<R> readRows(ReadTransaction transaction, Selection selection) {
-        List<Key> rowKeys = readEntries(transaction, selection).stream()
-                .map(entry -> table.createKey(entry.primaryKey().toArray()))
-                .toList();
+        List<Key> rowKeys = createRowKeys(readEntries(transaction, selection));
         List<R> rows = new ArrayList<>(rowKeys.size());
         for (ByteString value : transaction.getValues(rowKeys)) {
             if (value == null) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Field.Kind;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -49,14 +50,21 @@ public final class Table<R extends Message> {
     private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9_-]{1,64}");
 
     private final String name;
+    private final Descriptor rowType;
     private final Parser<R> parser;
     private final List<KeyField> primaryKey;
     private final Key keyPrefix;
     private final Key schemaKey;
     private final GroupSchema declaredSchema;
 
-    private Table(String name, Parser<R> parser, List<KeyField> primaryKey, List<IndexDefinition> indexes) {
+    private Table(
+            String name,
+            Descriptor rowType,
+            Parser<R> parser,
+            List<KeyField> primaryKey,
+            List<IndexDefinition> indexes) {
         this.name = name;
+        this.rowType = rowType;
         this.parser = parser;
         this.primaryKey = primaryKey;
         this.keyPrefix = Key.fromElements(name);
@@ -199,6 +207,12 @@ public final class Table<R extends Message> {
         }
     }
 
+    /** A writer whose row type lacks a member of a {@code oneof} can store several members, each with its entries. */
+    boolean hasOneofField(IndexLayout declaredLayout) {
+        return declaredLayout.definition().getFieldsList().stream()
+                .anyMatch(field -> KeyFields.isInOneof(rowType, field));
+    }
+
     List<KeyField> getPrimaryKeyFields() {
         return primaryKey;
     }
@@ -338,7 +352,12 @@ public final class Table<R extends Message> {
             if (primaryKey == null) {
                 throw new IllegalStateException("Table '" + name + "' needs setPrimaryKey");
             }
-            return new Table<>(name, (Parser<R>) defaultRow.getParserForType(), primaryKey, indexes);
+            return new Table<>(
+                    name,
+                    defaultRow.getDescriptorForType(),
+                    (Parser<R>) defaultRow.getParserForType(),
+                    primaryKey,
+                    indexes);
         }
     }
 }

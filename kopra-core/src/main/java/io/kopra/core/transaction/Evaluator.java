@@ -182,6 +182,10 @@ public final class Evaluator {
                     context, KopraException.createError(ErrorCode.INVALID_REQUEST, "SetPlacement has a base_position"));
         }
         TransactionId id = new TransactionId(commit.getTransactionId());
+        if (commit.getBasePosition() == HistoryIds.UNREACHABLE_POSITION && id.isUnsent()) {
+            // The transaction has committed without a request, at a position of which only the lower bound 0 is known.
+            return new Evaluation.Answer(Response.getDefaultInstance());
+        }
         Response firstResponse = transactionRecords.findResponse(id, commit.getIsResend(), context);
         if (firstResponse != null && firstResponse.getError().getIsRetryable()) {
             // The token is the id of the refusal's entry, so no delayed copy has it (journal/retryable-refusals.md).

@@ -292,6 +292,22 @@ class EvaluatorTest {
     }
 
     @Test
+    void resolvesTheIdOfATransactionWithoutARequestAsCommitted() {
+        TestGroup group = new TestGroup((_, argument) -> argument);
+        group.submitCall(createCall(createPut("key", "value")));
+        CommitRequest.Builder resolution =
+                createPut("key", "other").setIsResend(true).setBasePosition(HistoryIds.UNREACHABLE_POSITION);
+        long creationTimeMillis = new TransactionId(resolution.getTransactionId()).getCreationTimeMillis();
+        resolution.setTransactionId(
+                TransactionId.generateUnsentId(creationTimeMillis).bytes());
+
+        assertThat(group.submitCall(createCall(resolution)))
+                .returns(false, Response::hasError)
+                .returns(0L, Response::getPosition);
+        assertThat(group.listUserRows()).containsExactly("key=value");
+    }
+
+    @Test
     void procedureThatWritesNothingTakesNoPosition() {
         TestGroup group = new TestGroup((_, argument) -> argument);
         long position = group.submitCall(createCall(createPut("key", "value"))).getPosition();

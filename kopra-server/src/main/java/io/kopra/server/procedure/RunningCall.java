@@ -64,6 +64,7 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
     private final Transaction transaction;
     private final CallControl control;
     private final MemoryLimits memoryLimits;
+    private final Duration maxInitializerTime;
     private final Runnable onUnstoppable;
     private final Runnable onCriticalRefusal;
     private final ClassLoadingActivity classLoading = ClassLoadingActivity.getCurrentActivity();
@@ -74,6 +75,9 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
 
     /** The call is cancelled, and its grace period has ended. */
     private volatile boolean isCancellationDue;
+
+    /** The call has spent {@link #maxInitializerTime} in static initializers since it should have stopped. */
+    private volatile boolean isInitializerOverdue;
 
     private long iterationCount;
     private long nextCheckIteration;
@@ -99,16 +103,19 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
     /**
      * The caller must call {@link #finishCall} on the same thread. {@code onUnstoppable} runs on another thread if the call
      * ignores its cancellation. {@code onCriticalRefusal} runs if a read is refused for memory in a critical section.
+     * The static initializers of a jar may delay a stop by {@code maxInitializerTime}.
      */
     RunningCall(
             Transaction transaction,
             CallControl control,
             MemoryLimits memoryLimits,
+            Duration maxInitializerTime,
             Runnable onUnstoppable,
             Runnable onCriticalRefusal) {
         this.transaction = transaction;
         this.control = control;
         this.memoryLimits = memoryLimits;
+        this.maxInitializerTime = maxInitializerTime;
         this.onUnstoppable = onUnstoppable;
         this.onCriticalRefusal = onCriticalRefusal;
     }
@@ -218,7 +225,7 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
         if (!isStopped()) {
             postponeEntryStop(allocatedBytes);
         } else if (allocatedBytes >= nextStackCheckBytes || entryCount >= nextStackCheckEntry) {
-            boolean isInitializingClass = isInitializingClass(thread);
+            boolean isInitializingClass = isInProtectedInitializer();
             postponeEntryStop(classLoading.getOtherAllocatedBytes());
             if (!isInitializingClass) {
                 throw stopCall();
@@ -249,7 +256,7 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
     /** Stops the call if it is cancelled, or must not allocate {@code requestedBytes} more in this process. */
     void checkLimits(long requestedBytes) {
         long _ = countAllocations(requestedBytes);
-        if (isStopped() && isInitializingClass(thread)) {
+        if (isStopped() && isInProtectedInitializer()) {
             nextCheckIteration = iterationCount + ITERATIONS_PER_STACK_CHECK;
         } else {
             checkNotStopped();
@@ -288,6 +295,18 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
                 .anyMatch(frame -> frame.getMethodName().equals("<clinit>"));
     }
 
+    /** An overdue initializer of a jar is stopped like other code, since its class is discarded. */
+    private boolean isInProtectedInitializer() {
+        return Arrays.stream(thread.getStackTrace())
+                .anyMatch(frame ->
+                        frame.getMethodName().equals("<clinit>") && !(isInitializerOverdue && isJarFrame(frame)));
+    }
+
+    /** The JDK's classes have a named module, and the node's have a named class loader. */
+    private boolean isJarFrame(StackTraceElement frame) {
+        return instances != null && frame.getModuleName() == null && frame.getClassLoaderName() == null;
+    }
+
     /** Called when the call is cancelled, or its {@link #instances} are discarded. */
     void startInterrupter() {
         if (!hasInterrupter.getAndSet(true)) {
@@ -297,14 +316,17 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
 
     private void interruptUntilFinished() {
         int interruptCount = 0;
+        long initializerNanos = 0;
         while (true) {
-            boolean isInitializingClass = isInitializingClass(thread);
+            boolean isInitializingClass = isInProtectedInitializer();
+            initializerNanos += isInitializingClass ? INTERRUPT_INTERVAL_NANOS : 0;
+            isInitializerOverdue = initializerNanos > maxInitializerTime.toNanos();
             synchronized (this) {
                 if (isFinished) {
                     return;
                 }
                 if (control.isCancelled() && !isCancellationDue) {
-                    isCancellationDue = isDiscarded() || hasGraceEnded();
+                    isCancellationDue = isDiscarded() || isInitializerOverdue || hasGraceEnded();
                 }
                 if (runningReadCount == 0 && isCancellationDue) {
                     // A snapshot keeps deleted rows on disk.

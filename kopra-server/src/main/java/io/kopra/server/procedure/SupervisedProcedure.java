@@ -7,6 +7,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.core.transaction.CallControl;
 import io.kopra.core.transaction.ControlledProcedure;
 import io.kopra.core.transaction.ProcedureAbortedException;
+import io.kopra.server.reactor.ClassLoadingActivity;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -121,6 +122,7 @@ final class SupervisedProcedure implements ControlledProcedure, Closeable {
                 transaction,
                 control,
                 memoryLimits,
+                ClassLoadingActivity.MAX_LOADING_TIME,
                 () -> {
                     unstoppableCallCount.incrementAndGet();
                     callPermits.release();

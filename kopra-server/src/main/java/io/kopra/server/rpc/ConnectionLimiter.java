@@ -74,6 +74,7 @@ final class ConnectionLimiter {
             return false;
         }
         socketCount++;
+        TrafficKeyLimit.applyLimit(metered, limits.maxTransferredBytes());
         if (isClient) {
             clientSockets.add(metered);
             clientSocketsByCertificate.put(getCertificateId(metered), metered);

@@ -11,8 +11,13 @@ import java.lang.management.ManagementFactory;
  * @param maxClientCount those of them whose certificate is neither a node's nor an admin's
  * @param maxBytes bounds those clients' open calls, the requests that the node has not read, and the responses that they
  *     have not
+ * @param maxTransferredBytes a connection that has carried this much is replaced, which replaces its TLS traffic keys
  */
-public record ConnectionLimits(int maxHandshakeCount, int maxSocketCount, int maxClientCount, long maxBytes) {
+public record ConnectionLimits(
+        int maxHandshakeCount, int maxSocketCount, int maxClientCount, long maxBytes, long maxTransferredBytes) {
+    /** A sixth of what RFC 8446 allows one key of AES-GCM. */
+    private static final long MAX_TRANSFERRED_BYTES = 64L << 30;
+
     private static final long HEAP_BYTES_PER_CONNECTION = 256 << 10;
 
     /** Room for one connection at its limits of unfinished requests and unread responses, on the smallest heap. */
@@ -37,6 +42,7 @@ public record ConnectionLimits(int maxHandshakeCount, int maxSocketCount, int ma
                 (int) Math.min(countForHeap, descriptorCount / 8),
                 (int) socketCount,
                 (int) Math.min(countForHeap, socketCount - socketCount / 16),
-                Math.max(heapBytes / 3, MIN_BYTES));
+                Math.max(heapBytes / 3, MIN_BYTES),
+                MAX_TRANSFERRED_BYTES);
     }
 }

@@ -55,7 +55,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 @Tag("slow")
 class ConnectionLimiterTest {
-    private static final ConnectionLimits LIMITS = new ConnectionLimits(3, 5, 3, 4 << 20);
+    private static final ConnectionLimits LIMITS = new ConnectionLimits(3, 5, 3, 4 << 20, Long.MAX_VALUE);
     private static final Duration ONE_DAY = Duration.ofDays(1);
 
     /** The node must buffer the responses that a stream's client has not read, beyond this. */

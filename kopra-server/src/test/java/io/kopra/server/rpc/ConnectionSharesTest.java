@@ -31,8 +31,8 @@ class ConnectionSharesTest {
         NodeTls tls =
                 new NodeTls(authority.issueNodeCertificate("a1", List.of("127.0.0.1"), VALIDITY), "127.0.0.1:7400");
         TlsFiles firstFiles = authority.issueClientCertificate("first", "", VALIDITY);
-        ConnectionLimits limits =
-                new ConnectionLimits(MAX_CONNECTION_COUNT, 2 * MAX_CONNECTION_COUNT, MAX_CONNECTION_COUNT, 64 << 20);
+        ConnectionLimits limits = new ConnectionLimits(
+                MAX_CONNECTION_COUNT, 2 * MAX_CONNECTION_COUNT, MAX_CONNECTION_COUNT, 64 << 20, Long.MAX_VALUE);
         StubServer server = new StubServer(TestPorts.reserveAddress(), tls::getServerContext, limits);
         try {
             assertThat(IntStream.range(0, MAX_CONNECTION_COUNT)

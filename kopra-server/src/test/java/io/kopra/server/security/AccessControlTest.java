@@ -106,6 +106,18 @@ class AccessControlTest {
     }
 
     @Test
+    void requestsARecordOfEachRefusalOnlyForGrpcCalls() throws Exception {
+        assertThat(executeRequest(openChannel(nodeFiles))).isEqualTo(Status.Code.OK);
+        assertThat(takeNext(server.calls).getNeedsRefusalRecord()).isTrue();
+
+        openClientStream(server, nodeFiles.createClientContext())
+                .sendData(RequestBatch.newBuilder()
+                        .addRequests(Request.getDefaultInstance())
+                        .build());
+        assertThat(takeNext(server.calls).getNeedsRefusalRecord()).isFalse();
+    }
+
+    @Test
     void allowsAnAdminEverythingButFrames() throws Exception {
         TlsFiles files = authority.issueAdminCertificate("admin", ONE_DAY);
         Channel channel = openChannel(files);

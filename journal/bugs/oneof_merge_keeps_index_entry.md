@@ -1,0 +1,20 @@
+# oneof_merge_keeps_index_entry
+
+**Found by** the model that fixed [merged_unknown_field_breaks_index](merged_unknown_field_breaks_index.md), by reading.
+
+**How it showed.** A program whose row class lacked a `oneof` merged another member into a row. A query of the index on the earlier member still returned the row, without that member.
+
+**Cause.** The stored row has both members. Writers index its bytes, and a parser that knows the `oneof` keeps only the last.
+
+**Fix.** A query of an index on a member of a `oneof` parses each entry's row with its own class, and skips the entry if the value is gone. The limit counts the remaining entries. This also covers rows that earlier releases have written.
+
+**Rejected,** by reasoning.
+- Storing the members in the index's definition. Libraries of 0.6.0 would take that for another definition, and a `oneof` can gain members later.
+- Deleting the entry, also in `deleteStaleEntries`. A program that lacks the later member still reads the earlier one, and a writer that sets it again would not restore the entry.
+
+**Still open: `replaced_oneof_member_keeps_unique_value`.** The entry still holds its value in a unique index until a writer that knows the `oneof` rewrites the row, so another row gets `DUPLICATE_KEY`. For a program that lacks the later member, that refusal is right.
+Stored fields and the entries of `createScan` are not checked either.
+
+**Cost.** `iterateEntries` of such an index reads each row, and `readRows` reads it twice.
+
+**Test.** `OneofIndexTest`.

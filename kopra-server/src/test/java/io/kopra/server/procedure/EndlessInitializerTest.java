@@ -1,0 +1,71 @@
+package io.kopra.server.procedure;
+
+import static io.kopra.server.Fixtures.TIMEOUT;
+import static io.kopra.server.Fixtures.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.BufferedTransaction;
+import io.kopra.api.RowReader;
+import io.kopra.api.proto.QueryResult;
+import io.kopra.api.proto.Scan;
+import io.kopra.core.transaction.CallControl;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EndlessInitializerTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"block", "loop"})
+    void stopsAnOverdueStaticInitializerAndDiscardsItsClasses(String action, @TempDir Path directory) throws Exception {
+        ProcedureLoader loader = new ProcedureLoader(
+                List.of(StatefulProcedure.writeJar(directory, EndlessInitializerProcedure.class)),
+                new DiscardedLoaders());
+        var _ = loader.loadProcedures();
+        ProcedureInstances instances = loader.findInstances();
+        CallControl control = new CallControl(false);
+        FutureTask<ByteString> result = new FutureTask<>(() -> executeCall(instances, control, action));
+        Thread worker = Thread.ofPlatform().daemon().start(result);
+        try {
+            waitUntil(
+                    "the initializer starts",
+                    () -> Arrays.stream(worker.getStackTrace())
+                            .anyMatch(frame -> frame.getClassName().endsWith("ingInitializer")));
+
+            control.cancelCall();
+
+            assertThat(result).failsWithin(TIMEOUT).withThrowableThat().withMessageContaining("The call was cancelled");
+            assertThat(instances.isDiscarded()).isTrue();
+        } finally {
+            loader.unloadProcedures();
+        }
+    }
+
+    private static ByteString executeCall(ProcedureInstances instances, CallControl control, String action) {
+        BufferedTransaction transaction = new BufferedTransaction("g", 1, new RowReader() {
+            @Override
+            public ByteString getValue(ByteString key) {
+                return ByteString.EMPTY;
+            }
+
+            @Override
+            public QueryResult scanRows(Scan scan) {
+                return QueryResult.getDefaultInstance();
+            }
+        });
+        RunningCall call = new RunningCall(
+                transaction, control, MemoryLimits.computeForHeap(64 << 20), Duration.ZERO, () -> {}, () -> {});
+        try {
+            call.startCall(instances);
+            return Procedures.executeProcedure(
+                    instances.getProcedure(EndlessInitializerProcedure.NAME), call, ByteString.copyFromUtf8(action));
+        } finally {
+            call.finishCall();
+        }
+    }
+}

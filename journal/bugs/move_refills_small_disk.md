@@ -14,6 +14,8 @@ and the moves behind that one never ran. And the shards of a dead or draining no
   That shard does not move there for an hour, or until the member has half as much free space again. A disk that another program has filled delays nothing.
 - A shard that must leave its member, and does not fit on its target, moves to the owner with the most free space. It stays a pending move, and continues to the target when that has space.
 
+The first version counted those shards against their holder's limit of 110% of its target, so a drain stopped before the holder had its own shards.
+
 | Rejected | Reason |
 |---|---|
 | Report the size of each shard | The store counts bytes by file, and a file has pages of all shards |

@@ -334,6 +334,12 @@ final class MapPlanner {
                 }
             });
         }
+        ownersByShard.forEach((index, owner) -> {
+            int holderId = ShardRecords.getSourceId(editor.getShard(index), site);
+            if (holderId != owner.getMemberId() && !limits.hasDiskSpace(owner, index)) {
+                limits.addWaitingShard(holderId);
+            }
+        });
         for (int index : orderShards(site, ownersByShard)) {
             Member owner = Objects.requireNonNull(ownersByShard.get(index));
             int memberId = editor.getShard(index).getMemberIds(site);

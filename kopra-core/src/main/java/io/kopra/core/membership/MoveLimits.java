@@ -22,6 +22,7 @@ final class MoveLimits {
     private final Map<Integer, MemberReport> reports;
     private final SetMultimap<Integer, Integer> oversizedShards;
     private final Multiset<Integer> holderIds = HashMultiset.create();
+    private final Multiset<Integer> waitingHolderIds = HashMultiset.create();
     private final Multiset<Integer> backfillerIds = HashMultiset.create();
     private final Multiset<Integer> receiverIds = HashMultiset.create();
 
@@ -46,6 +47,11 @@ final class MoveLimits {
         receivingNodeNames.add(MemberNames.getNodeName(voter.getNodeName()));
     }
 
+    /** Call this for each shard whose target has no space. It cannot leave, so it does not keep its holder from getting its own shards. */
+    void addWaitingShard(int holderId) {
+        waitingHolderIds.add(holderId);
+    }
+
     void addMove(Member receiver) {
         receiverIds.add(receiver.getMemberId());
         receivingNodeNames.add(MemberNames.getNodeName(receiver.getNodeName()));
@@ -54,7 +60,9 @@ final class MoveLimits {
     boolean allowsPlannedMove(Member receiver) {
         int incomingCount = receiverIds.count(receiver.getMemberId());
         return allowsCopy(receiver)
-                && holderIds.count(receiver.getMemberId()) + incomingCount
+                && holderIds.count(receiver.getMemberId())
+                                - waitingHolderIds.count(receiver.getMemberId())
+                                + incomingCount
                         < receiver.getShardCount()
                                 + Math.max(1, (int) (receiver.getShardCount() * MAX_EXCESS_FRACTION));
     }

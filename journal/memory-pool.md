@@ -15,7 +15,7 @@ The stages keep their own reactions: they refuse, wait or evict.
 | Is an entry counted once? | No: in its call, its tail, its batch, the redo window and each link. The pool errs towards refusing | Reference counts on shared bytes, which would be on every request's path |
 | Do small requests shrink? | No. They keep the maximum, and only count | One limit for both: a single call of 15 MB would exceed a shrunken limit, and stop all small ones |
 | Do batches and unsent frames shrink? | No. They hold what was already admitted, so they overdraw the pool, and the admitting accounts shrink | Dropping frames for the pool's sake, which frees nothing while their tails remain |
-| What limits the frames of all links? | 2.5 B. The last quarter is for connected links without a backlog | An earlier study found no safe limit, because paused peers could hold it. Those have a backlog or no connection, so they cannot take that quarter. Enough slow links can still fill it in turn |
+| What limits the frames of all links? | 2.5 B. The last quarter is for connected links without a backlog | An earlier study found no safe limit, because paused peers could hold it. Those have a backlog or no connection, so they cannot take that quarter. Nor can [links that were slow lately](bugs/slow_links_fill_frame_budget.md) |
 
 A first version had reserves of an eighth. Its unit tests showed that these took half of the pool, and that a full redo window then kept a leader from its old budget.
 

@@ -26,4 +26,5 @@ The rebuilt node also took its terms back as soon as it voted.
 
 **Tests.** `OutageProgressScenarioTest`: `onlySiteWithRowsServesTheGroupWhileItsHomeIsRebuilt`, the two `onlySiteWithRows...WhileTheHomeIsRebuilt`, `nodeBypassesItsSitesVoterThatIsCutOffFromTheOtherSites`,
 `standbySiteDoesNotEndAWatchWhoseChangesItRetains`. `WatchTest.asksAReturningSiteAgainBeforeItReportsTooOld`. The simulator's check `node progress` sends requests to each single node, during a
-rebuild that gets no rows or with one member cut off.
+rebuild that gets no rows or with one member cut off. With the hand-back and the rule for terms removed, it failed 6 of 200 seeds: five with the neighbor's `NO_MAJORITY`, and one with the refusal
+at the only site with rows. With them, 300 seeds that all had this phase passed.

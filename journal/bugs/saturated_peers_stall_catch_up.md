@@ -13,6 +13,8 @@
 | Each new standby restarted the schedule, whose start is slow | An unfinished stream keeps its elapsed time. The entries that it had applied are not sent again |
 | A node that was 100 ms behind its peers' frames ran no background step, so tails and outboxes waited too | After one lease duration, it runs one step in eight |
 
+**Result.** In one run of the script, on cores that were shared with other work, the catch-up took 40 s, and the cluster then carried the rate again. The fixes were not measured singly.
+
 **Rejected.** Putting only some shards back on standby. The lag lasts for several ticks, so each rule of that kind reaches all shards anyway.
 
 **Cost.** A saturated node refuses more requests while it serves a catch-up or a copy.

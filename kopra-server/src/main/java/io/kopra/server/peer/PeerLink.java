@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * One lane to one peer: a bounded queue of frames, and the connection that carries them. While the peer's own connection
  * takes frames in return, the link sends on that. Confined to the lane's thread, except where a method says otherwise.
  */
-final class PeerLink {
+final class PeerLink implements UnsentFrames.Link {
     private static final Logger LOGGER = Logger.getLogger(PeerLink.class.getName());
     private static final long RECONNECT_INTERVAL_MILLIS = 250;
     private static final long CHECK_INTERVAL_MILLIS = 5_000;
@@ -78,12 +78,14 @@ final class PeerLink {
     }
 
     /** Any thread may call this. */
-    long countQueuedBytes() {
+    @Override
+    public long countQueuedBytes() {
         return queuedBytes.get() + writingBytes.get();
     }
 
     /** Any thread may call this. */
-    boolean isConnected() {
+    @Override
+    public boolean isConnected() {
         return dialedConnection != null || acceptedConnection != null;
     }
 

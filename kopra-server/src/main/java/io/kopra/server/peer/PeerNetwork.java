@@ -62,7 +62,7 @@ public final class PeerNetwork implements Network {
             TrafficCounters counters,
             MemoryPool memory) {
         largeFrameBudget = new ByteBudget(memory.getAccount(MemoryUse.RECEIVED_FRAMES));
-        unsentFrames = new UnsentFrames(memory.getAccount(MemoryUse.UNSENT_FRAMES));
+        unsentFrames = new UnsentFrames(memory.getAccount(MemoryUse.UNSENT_FRAMES), System::nanoTime);
         this.reactor = reactor;
         this.ioThreads = ioThreads;
         this.dialer = dialer;

@@ -1,0 +1,70 @@
+package io.kopra.server.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kopra.core.environment.MemoryAccount;
+import io.kopra.core.environment.MemoryPool;
+import io.kopra.core.environment.MemoryUse;
+import io.kopra.core.model.NodeSettings.Capacity;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class UnsentFramesTest {
+    private static final class TestLink implements UnsentFrames.Link {
+        long queuedBytes;
+
+        @Override
+        public long countQueuedBytes() {
+            return queuedBytes;
+        }
+
+        @Override
+        public boolean isConnected() {
+            return true;
+        }
+    }
+
+    private final MemoryAccount account =
+            new MemoryPool(Capacity.computeForHeap(512 << 20)).getAccount(MemoryUse.UNSENT_FRAMES);
+    private long nowNanos;
+    private final UnsentFrames frames = new UnsentFrames(account, () -> nowNanos);
+    private final List<TestLink> slowLinks =
+            Stream.generate(TestLink::new).limit(8).toList();
+
+    @Test
+    void slowLinksThatSendInTurnLeaveTheLastQuarterToAPromptOne() {
+        slowLinks.forEach(this::tryQueueFrame);
+        nowNanos += Duration.ofSeconds(5).toNanos();
+
+        for (TestLink link : slowLinks) {
+            link.queuedBytes = 0;
+            tryQueueFrame(link);
+        }
+
+        assertThat(tryQueueFrame(new TestLink())).isTrue();
+    }
+
+    @Test
+    void linkThatWasSlowLongAgoIsPromptAgain() {
+        TestLink recoveredLink = new TestLink();
+        tryQueueFrame(recoveredLink);
+        slowLinks.subList(0, 6).forEach(this::tryQueueFrame);
+        nowNanos += Duration.ofSeconds(5).toNanos();
+        recoveredLink.queuedBytes = 0;
+        assertThat(tryQueueFrame(recoveredLink)).isFalse();
+
+        nowNanos += Duration.ofSeconds(10).toNanos();
+
+        assertThat(tryQueueFrame(recoveredLink)).isTrue();
+    }
+
+    /** Each frame takes an eighth of the account. */
+    private boolean tryQueueFrame(TestLink link) {
+        long frameBytes = Math.ceilDiv(account.getMaxBytes(), 8);
+        boolean isAdmitted = frames.tryAdmitFrame(link, frameBytes);
+        link.queuedBytes += isAdmitted ? frameBytes : 0;
+        return isAdmitted;
+    }
+}

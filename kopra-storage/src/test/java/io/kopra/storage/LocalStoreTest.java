@@ -265,13 +265,14 @@ class LocalStoreTest {
     void raisesFormatOnlyIfTheMigrationHasSpace() throws Exception {
         writeFormat1Store(new SplittableRandom(1));
         Path formatFile = Files.writeString(path.resolve("FORMAT"), "kopra-data 1\n");
-        List<Path> expectedFiles = listStoreFiles("");
+        // A path has the number of the directory's descriptor, which changes when it is opened again.
+        List<String> expectedNames = DurableFiles.listNames(directory.createStoreDirectory());
         directory.close();
         directory = DataDirectory.open(path);
 
         assertThatThrownBy(() -> openStore(1 << 10)).hasMessageContaining("MiB of free disk space");
         assertThat(formatFile).hasContent("kopra-data 1");
-        assertThat(listStoreFiles("")).hasSameElementsAs(expectedFiles);
+        assertThat(DurableFiles.listNames(directory.createStoreDirectory())).hasSameElementsAs(expectedNames);
 
         openStore().close();
         assertThat(formatFile).hasContent("kopra-data 7");

@@ -11,7 +11,7 @@ Also `erasure_keeps_value_in_dead_letter_error`.
 **Fix.**
 
 - The pass over transaction records goes on through the dead letters, and replaces each error's text.
-- A dead letter stores its message's position at the sender (cluster version 3). So a sender that is written again after its deletion is still recognized.
+- A dead letter stores its message's position at the sender (cluster version 3). So a sender that is written again after its deletion is still recognized. A restore of the sender cancels that, which the first version forgot.
 - If a live receiver has such a letter, the command finishes its pass and then fails with up to 20 receivers.
 
 A tester then showed that the [deferral of messages](message_becomes_dead_letter_after_temporary_failure.md) hid the value in the deleted sender's outbox instead (`erasure_skips_deferred_message`).

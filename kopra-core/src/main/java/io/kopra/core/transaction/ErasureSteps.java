@@ -68,7 +68,10 @@ final class ErasureSteps {
             }
         }
         DeletionState.Builder deletion = DeletionState.newBuilder().setIsDeleted(isDeleted);
-        if (entry.getState().hasLastDeletion() && entry.getState().getRunningGeneration() == 0) {
+        // A restore undoes a deletion.
+        if (entry.getState().getLastDeletion().getPosition()
+                        > entry.getState().getLastRestore().getPosition()
+                && entry.getState().getRunningGeneration() == 0) {
             deletion.setSequencePosition(OutboxKeys.computeSequencePosition(
                     entry.getState(), entry.getState().getLastDeletion().getLogPosition()));
         }

@@ -287,7 +287,7 @@ public final class Evaluator {
      */
     private Evaluation finishWithoutWrites(Call call, Response response, EntryBuilder entry) {
         if (!mayHaveOtherCopy(call.getRequest().getCommit())
-                && ((response.hasError() && !call.getNeedsRefusalRecord())
+                && ((response.hasError() && !needsRefusalRecord(call))
                         || ShardRecords.isSystemGroup(call.getRequest().getGroupId()))) {
             return new Evaluation.Answer(response);
         }
@@ -300,8 +300,8 @@ public final class Evaluator {
      * Returns whether the record of a commit that changes nothing takes a position. A user's group at position 0 stays there, with
      * two exceptions: clients take {@code PERMISSION_DENIED} as final only above that position, and a retry token is a visible history id.
      */
-    private static boolean needsPosition(Call call, RequestError error, EvaluationContext context) {
-        if (call.getNeedsRefusalRecord() && error.getIsRetryable()) {
+    private boolean needsPosition(Call call, RequestError error, EvaluationContext context) {
+        if (needsRefusalRecord(call) && error.getIsRetryable()) {
             return true;
         }
         return mayHaveOtherCopy(call.getRequest().getCommit())
@@ -309,6 +309,11 @@ public final class Evaluator {
                         || ShardRecords.isSystemGroup(call.getRequest().getGroupId())
                         || error.getCode() == ErrorCode.PERMISSION_DENIED
                         || error.getIsRetryable());
+    }
+
+    /** Below cluster version 3, a refusal with a position would create an absent group. */
+    private boolean needsRefusalRecord(Call call) {
+        return call.getNeedsRefusalRecord() && isVersionEnabled.test(ClusterVersions.RELEASE_0_7);
     }
 
     private static boolean lacksHistoryId(CommitRequest commit) {

@@ -4,10 +4,14 @@ import static io.kopra.core.transaction.TestCalls.createCall;
 import static io.kopra.core.transaction.TestCalls.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.RestoreChunk;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
+import io.kopra.core.proto.DeadLetterErasure;
+import io.kopra.core.proto.DeletionState;
 import io.kopra.core.proto.ResultErasure;
 import io.kopra.core.proto.StoredDeadLetter;
 import java.util.List;
@@ -48,6 +52,25 @@ class DeadLetterErasureTest {
             assertThat(letter.toString()).doesNotContain(SECRET).contains("argument");
             assertThat(letter.getDeadLetter().getError().getCode()).isEqualTo(ErrorCode.PROCEDURE_FAILED);
         });
+    }
+
+    @Test
+    void restoredSenderReportsNoDeletion() {
+        group.submitCall(createCall(TestCalls.createPut("key", "value")));
+        RestoreChunk.Builder backup = group.createBackup();
+        group.submitCall(createCall(createCommit().setDeleteGroup(DeleteGroup.getDefaultInstance())));
+        assertThat(readDeletionState().getSequencePosition()).isEqualTo(2);
+
+        group.restoreBackup(backup);
+
+        assertThat(readDeletionState()).isEqualTo(DeletionState.getDefaultInstance());
+    }
+
+    private DeletionState readDeletionState() {
+        Response response = group.submitCall(createCall(createCommit()).toBuilder()
+                .setDeadLetterErasure(DeadLetterErasure.getDefaultInstance())
+                .build());
+        return StoredMessages.parseMessage(DeletionState.parser(), response.getResult());
     }
 
     private List<StoredDeadLetter> listLetters() {

@@ -12,6 +12,8 @@ import io.kopra.api.ProcedureRefusedException;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
+import io.kopra.core.model.ClusterVersions;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A gRPC client may act on the refusal of a first copy while its resend is under way. */
@@ -25,6 +27,11 @@ class RefusalRecordTest {
         transaction.deleteRow(GUARD_KEY);
         return ByteString.EMPTY;
     });
+
+    @BeforeEach
+    void raiseClusterVersion() {
+        group.clusterVersion = ClusterVersions.RELEASE_0_7;
+    }
 
     @Test
     void finalRefusalOfTheFirstCopyDecidesItsResendAndTakesNoPosition() {
@@ -57,6 +64,17 @@ class RefusalRecordTest {
         assertThat(submitOverGrpc(commit.setRetryToken(response.getError().getRetryToken()))
                         .hasError())
                 .isFalse();
+    }
+
+    @Test
+    void refusalLeavesNoEntryBelowClusterVersion3() {
+        group.clusterVersion = ClusterVersions.TIMERS;
+        CommitRequest.Builder commit = createCommit();
+        commit.getProcedureCallBuilder().setName(TestCalls.PROCEDURE_NAME);
+
+        assertThat(submitOverGrpc(commit).getError().getIsRetryable()).isTrue();
+
+        assertThat(group.log).isEmpty();
     }
 
     private Response submitOverGrpc(CommitRequest.Builder commit) {

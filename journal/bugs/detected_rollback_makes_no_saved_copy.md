@@ -26,6 +26,7 @@ Logs of different lengths used to show no conflict. A state now records where it
 
 **Failed attempts.**
 - Only the latest generation was recorded, like an outage. 5 of 400 seeds with a loss failed: the reboot that brings an old disk back starts another generation.
+- An old disk whose shards had the same generation compared only the groups that a site had missed. In seed 79000139 the peers that proved its rollback were older still. Only a removed member now takes that shortcut.
 - A source's tail counted as holding any commit at its position. After two restores it had another entry there, so the request now carries the history id.
 - The restored node saved each side of a fork that a voter saved too. A receiver now skips a copy whose rows it has.
 - The batches of the comparison would have extended the disk's last run, and so hidden a few lost batches if the disk was put back. It starts a new run first.
@@ -35,7 +36,7 @@ Logs of different lengths used to show no conflict. A state now records where it
 
 **Not covered.** An entry that the disk has only in its tail. Saving those would report every failed proposal of a removed node.
 
-**Cost.** An old disk waits one lease duration, and scans its headers. After a new generation it also asks a majority for the header of each group with rows, which loads them there.
+**Cost.** An old disk waits one lease duration, and then asks a majority for the header of each group with rows, which loads them there. A removed node does that after a new generation.
 A removed node that reaches no majority keeps its data. A state in a shard with a generation has 7 to 25 more bytes. Cluster version 3 has four handshakes and three fields of `NodeRecord` for this.
 
 **Tests.** `DiskDiscardScenarioTest`, `CutoverRollbackScenarioTest.restoredVotersSaveTheirLaterCommitIfTheLostMapIsSelected`, and every seed with a loss.

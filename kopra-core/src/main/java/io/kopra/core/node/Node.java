@@ -77,7 +77,7 @@ public final class Node implements CallHandler {
 
     private @Nullable RunningNode running;
 
-    /** Present once the member has ended. The node then counts as empty. */
+    /** Present once the member has ended. The node then has no member id and no shard map, although it is not yet empty. */
     private @Nullable DiskDiscard diskDiscard;
 
     /** Creates a node that runs {@code procedures} whatever is deployed. */
@@ -402,8 +402,10 @@ public final class Node implements CallHandler {
         } else if (startupCheck != null) {
             status.setMemberId(startupCheck.getMemberId())
                     .setWaitingReason(running == null ? startupCheck.describeWait() : running.describeWait());
+        } else if (diskDiscard != null) {
+            status.setClusterId(diskDiscard.getShardMap().getClusterId()).setWaitingReason(diskDiscard.describeWait());
         } else {
-            status.setWaitingReason(diskDiscard == null ? joinRequester.describeWait() : diskDiscard.describeWait());
+            status.setWaitingReason(joinRequester.describeWait());
         }
         return status.build();
     }
@@ -412,7 +414,7 @@ public final class Node implements CallHandler {
         if (running != null && running.isDiskVerified()) {
             return NodeState.RUNNING;
         }
-        return startupCheck == null ? NodeState.EMPTY : NodeState.STARTING;
+        return startupCheck == null && diskDiscard == null ? NodeState.EMPTY : NodeState.STARTING;
     }
 
     /** Moves the state of every group from the WAL to the store, if the node is running, and then runs {@code onStored}. */

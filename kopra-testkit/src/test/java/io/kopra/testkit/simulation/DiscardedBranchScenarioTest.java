@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.MembershipChange;
-import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.Replacement;
 import java.util.List;
 import java.util.Objects;
@@ -44,8 +43,8 @@ class DiscardedBranchScenarioTest {
 
         selectMapOfSuccessor();
 
-        assertThat(Objects.requireNonNull(script.getMachine(C).getStatus()).getState())
-                .isEqualTo(NodeState.EMPTY);
+        assertThat(Objects.requireNonNull(script.getMachine(C).getStatus()).getMemberId())
+                .isZero();
         recoverAt(SUCCESSOR_INDEX, List.of(2, 3, 4, 5));
         script.runFor(30 * LEASE_NANOS);
         assertThat(script.readCount(GROUP_ID, C)).isEqualTo(2);

@@ -72,12 +72,14 @@ class RejectedRowsScenarioTest {
         script.commitWrite(A);
         script.runFor(LEASE_NANOS);
         alterRows();
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS / 2);
         Request.Builder read = script.createRequest(GROUP_ID);
         read.getReadBuilder()
                 .setConsistency(Consistency.SNAPSHOT)
                 .setCreatesPin(true)
                 .addQueriesBuilder()
-                .setGet(ALTERED_KEY);
+                .setGet(ByteString.copyFromUtf8("other"));
         Response pinned = script.submit(C, read.build()).awaitResponse();
         read.getReadBuilder()
                 .clearCreatesPin()

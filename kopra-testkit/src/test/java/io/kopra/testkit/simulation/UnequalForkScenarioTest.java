@@ -12,6 +12,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.SavedCopy;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -59,6 +60,23 @@ class UnequalForkScenarioTest {
         assertThat(script.changeMembership(B, MembershipChange.newBuilder().setDeclareRollback(true)))
                 .isNull();
         heal.run();
+
+        assertLostCommitsAreSaved(SavedCopy.Cause.UNVERIFIED_HISTORY);
+    }
+
+    @Test
+    @KnownBug(name = "fork_of_unequal_logs_goes_unnoticed", failure = "is in a saved copy")
+    void shorterSideIsSavedAlthoughItsNodeReachesTheGroupLate() {
+        Runnable heal = forkGroup(List.of(B, C), 1, () -> commitWrites(B, 3));
+        Runnable healGroup = script.dropMessages(
+                sent -> sent.body().groupId().equals(GROUP_ID) && (sent.senderSite() == A || sent.receiverSite() == A));
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        script.runFor(310 * LEASE_NANOS);
+
+        healGroup.run();
+        commitWrites(B, 1);
 
         assertLostCommitsAreSaved(SavedCopy.Cause.UNVERIFIED_HISTORY);
     }

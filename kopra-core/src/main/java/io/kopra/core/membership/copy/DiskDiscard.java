@@ -10,7 +10,6 @@ import io.kopra.core.fork.SavedCopies;
 import io.kopra.core.fork.SavedCopyTransfers;
 import io.kopra.core.membership.startup.JoinRequester;
 import io.kopra.core.membership.startup.Runs;
-import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
@@ -178,7 +177,8 @@ public final class DiskDiscard {
 
     private boolean mayHaveLostAnyGroup(int shard) {
         Shard own = diskShardMap.getShards(shard);
-        return !MapBranches.descendsFrom(getShardMap(), diskShardMap)
+        // The peers that have proved a rollback may have been restored too, with no new generation yet.
+        return !discard.getIsRedundant()
                 || ShardRecords.getSourceId(own, nodeRecord.getSite()) != nodeRecord.getMemberId()
                 || ShardRecords.getGeneration(own)
                         != ShardRecords.getGeneration(getShardMap().getShards(shard));

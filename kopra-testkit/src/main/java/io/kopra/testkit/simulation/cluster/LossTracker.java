@@ -20,11 +20,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Derives each {@link PermittedLoss} from the injected disk faults and the operator's commands. A node causes one only by a {@link WipeCause#EXCUSED_SET_ASIDE}. */
+/** Derives each {@link PermittedLoss} from the injected disk faults and the operator's commands. A node only widens one, with an old disk. */
 final class LossTracker {
     private final SimulatedCluster cluster;
     private final Set<Integer> declaredLostIds = new HashSet<>();
@@ -34,6 +35,9 @@ final class LossTracker {
     private final Set<Integer> shardsWithPermittedLoss = new HashSet<>();
     /** The members that have set their data aside by their own decision. */
     private final Set<Integer> setAsideIds = new HashSet<>();
+    /** The rolled-back members that have left their shards to a majority which no peer contradicts. */
+    private final Set<Integer> replaceableIds = new HashSet<>();
+
     /** By shard, those of {@link #setAsideIds} that were its sources at a {@code recover}. */
     private final SetMultimap<Integer, Integer> setAsideSourceIds = HashMultimap.create();
     /** The members that a forced start may have skipped. */
@@ -161,6 +165,30 @@ final class LossTracker {
                         && ShardRecords.isEvicted(cluster.getMembership().getLatestMap(), memberId));
     }
 
+    /**
+     * Called when a rolled-back member ends. The other sources may have been rolled back too, which no node can know unless a peer
+     * contradicts them. The shard then continues from those, and the member must save the commits that they lack.
+     */
+    void recordOldDiskDiscard(int memberId, ShardMap diskMap) {
+        Map<Integer, Shard> recordsByShard = new TreeMap<>();
+        visitShards(diskMap, memberId, recordsByShard::putIfAbsent);
+        IntPredicate remains = id -> id != memberId
+                && cluster.getMachines().stream()
+                        .anyMatch(machine -> machine.getData().getMemberId() == id
+                                && !machine.getData().isDiscarding()
+                                && !keepsOldData(machine));
+        if (recordsByShard.values().stream()
+                .allMatch(record -> ShardRecords.countSources(record, remains) >= ShardRecords.getMajority(record))) {
+            replaceableIds.add(memberId);
+            recordsByShard.forEach((shard, record) -> {
+                if (hasPermittedLoss(shard)
+                        && ShardRecords.countSources(record, id -> id != memberId && isRolledBack(id)) > 0) {
+                    permitLoss(Cause.MAJORITY_ROLLBACK, shard, record, List.of(collectSourceIds(record)));
+                }
+            });
+        }
+    }
+
     /** Called after the member's disk, which had {@code diskMap}, has become empty. */
     void recordWipedDisk(int memberId, ShardMap diskMap, WipeCause cause) {
         if (cause == WipeCause.SET_ASIDE) {
@@ -175,6 +203,7 @@ final class LossTracker {
 
     /** Called after the member's disk, which has or had {@code diskMap}, has been wiped or found to lack batches. */
     void recordLostVotes(int memberId, ShardMap diskMap, boolean isMemorySnapshot) {
+        replaceableIds.remove(memberId);
         visitShards(diskMap, memberId, (shard, record) -> {
             if (isRecovering(record)) {
                 permitLoss(
@@ -242,8 +271,9 @@ final class LossTracker {
                     .ifPresent(data -> incarnations.put(memberId, data.getIncarnation()));
         }
         List<Set<Integer>> survivorSets = memberSets.stream()
-                .<Set<Integer>>map(memberIds -> new TreeSet<>(
-                        Sets.filter(memberIds, id -> findDisk(id).isPresent() || setAsideIds.contains(id))))
+                .<Set<Integer>>map(memberIds -> new TreeSet<>(Sets.filter(
+                        memberIds,
+                        id -> !replaceableIds.contains(id) && (findDisk(id).isPresent() || setAsideIds.contains(id)))))
                 .toList();
         shardsWithPermittedLoss.add(shard);
         PermittedLoss loss = new PermittedLoss(cause, shard, survivorSets, incarnations);

@@ -144,6 +144,10 @@ public final class MachineData {
         return isDeleted;
     }
 
+    boolean isDiscarding() {
+        return nodeRecord.hasPendingDiscard();
+    }
+
     public boolean isIntact() {
         return condition == Condition.INTACT;
     }
@@ -249,6 +253,9 @@ public final class MachineData {
     void recordDurableBatch(long sequence, WalBatch records) {
         if (sequence > durableBatches.size()) {
             durableBatches.add(records);
+            if (records.getNodeRecord().hasPendingDiscard() && !nodeRecord.hasPendingDiscard() && !isIntact()) {
+                cluster.getLossTracker().recordOldDiskDiscard(getMemberId(), shardMap);
+            }
             nodeRecord = records.hasNodeRecord() ? records.getNodeRecord() : nodeRecord;
             MembershipHistory.listSavedMaps(records).forEach(cluster.getMembership()::recordSavedMap);
             cluster.getObserver().onBatchDurable(machine, sequence, records);

@@ -1,15 +1,15 @@
 #!/usr/bin/env python3
 """Checks that mbsync and imaplib see each accepted message once, through two servers, site losses and a restore.
 
-Usage: check_failover.py [OPTION_OF_CLUSTER_START...]
+Usage: check_failover.py [--messages-per-phase COUNT] [OPTION_OF_CLUSTER_START...]
 """
 
+import argparse
 import collections
 import imaplib
 import itertools
 import re
 import subprocess
-import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -18,7 +18,6 @@ from harness import PASSWORD, USERS, Cluster, MailServer, create_message, start_
 
 USER = USERS[0]
 SENDER_COUNT = 4
-MESSAGES_PER_PHASE = 150
 PHASE_TIMEOUT_SECONDS = 120
 MBSYNC_CONFIG = """IMAPStore far
 Host 127.0.0.1
@@ -40,8 +39,9 @@ SyncState *
 
 
 class FailoverCheck:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, messages_per_phase: int) -> None:
         self.cluster = cluster
+        self.messages_per_phase = messages_per_phase
         self.servers = [cluster.start_mail_server("a"), cluster.start_mail_server("d")]
         self.maildir = cluster.directory / "maildir"
         self.accepted_messages: list[bytes] = []
@@ -103,7 +103,7 @@ class FailoverCheck:
             self.event_counts["failed mbsync runs" if has_failed else "mbsync runs"] += 1
 
     def await_deliveries(self, phase: str) -> None:
-        expected_count = len(self.accepted_messages) + MESSAGES_PER_PHASE
+        expected_count = len(self.accepted_messages) + self.messages_per_phase
         deadline = time.monotonic() + PHASE_TIMEOUT_SECONDS
         while len(self.accepted_messages) < expected_count:
             assert time.monotonic() < deadline, f"Too few deliveries in the phase '{phase}'"
@@ -184,8 +184,11 @@ class FailoverCheck:
 
 
 if __name__ == "__main__":
-    with start_cluster(*sys.argv[1:]) as local_cluster:
-        check = FailoverCheck(local_cluster)
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    parser.add_argument("--messages-per-phase", type=int, default=150)
+    arguments, cluster_options = parser.parse_known_args()
+    with start_cluster(*cluster_options) as local_cluster:
+        check = FailoverCheck(local_cluster, arguments.messages_per_phase)
         check.check_faults()
         check.check_upload()
         check.check_restore()

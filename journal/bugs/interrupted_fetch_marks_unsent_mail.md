@@ -11,6 +11,6 @@ With CONDSTORE, the flags follow in responses of their own, because only the com
 
 **Limit.** Bytes that the kernel has accepted can still be lost. IMAP has no acknowledgement of a response, so no server can know that. `BODY.PEEK` and a STORE avoid it.
 
-**Cost.** The OK comes one commit after the reads instead of beside them. The messages themselves no longer wait for a commit.
+**Cost.** The OK comes one commit after the reads instead of beside them: 3.2 WAN round trips instead of 2.2 at another full site, 4.4 at a witness, and the same at the home. The messages themselves no longer wait for a commit.
 
 **Test.** `CommandFailureTest.fetchThatLosesItsConnectionMarksNoMessage` and `FolderIdentityTest.fetchThatFailsMarksNoMessage`.

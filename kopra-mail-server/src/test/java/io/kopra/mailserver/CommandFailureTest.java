@@ -80,6 +80,19 @@ class CommandFailureTest extends ServerFixture {
     }
 
     @Test
+    void moveKeepsEachAcknowledgedFlag() throws IOException {
+        interceptor.runBefore(matchCall(AccountCall::hasClaimMessages), () -> {
+            other.requireOk("STORE 2 +FLAGS (early)");
+            interceptor.runBefore(
+                    matchCall(AccountCall::hasExpungeMessages),
+                    () -> assertThat(other.runImap("STORE 2 +FLAGS (late)")).startsWith("t NO [INUSE]"));
+        });
+
+        client.requireOk("MOVE 1:2 " + BOB_INBOX);
+        assertThat(bob.requireOk("UID FETCH 1:2 FLAGS")).contains("(FLAGS () UID 1)", "(FLAGS (early) UID 2)");
+    }
+
+    @Test
     void moveOmitsAMessageThatAnotherMoveHasTaken() throws IOException {
         interceptor.runBefore(matchCall(AccountCall::hasAppendMessage), () -> other.requireOk("UID MOVE 1 Work"));
 

@@ -383,7 +383,7 @@ class ImapTest extends ServerFixture {
         client.appendMessage("INBOX", "Content-Type: message/rfc822\r\n\r\n".repeat(5_000) + "\r\ninvoice\r\n");
 
         assertThat(client.requireOk("FETCH 1 BODY"))
-                .containsPattern("BODY \\(\\(\"TEXT\" \"PLAIN\" .* 0 0\\) ?\"MIXED\"\\)");
+                .containsPattern("BODY \\(\\(\"TEXT\" \"PLAIN\" .* 9 1\\) ?\"MIXED\"\\)");
         assertThat(client.requireOk("FETCH 2 BODY")).contains("BODY ((((\"TEXT\" \"PLAIN\"");
         assertThat(client.requireOk("FETCH 3 BODY"))
                 .contains("BODY " + "(".repeat(52) + "\"APPLICATION\" \"OCTET-STREAM\"");

@@ -129,6 +129,29 @@ class ResponseTest extends ServerFixture {
                 .contains("(NIL NIL NIL NIL NIL (" + encodeUtf8(expectedAddresses) + ") NIL NIL NIL NIL)");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"; boundary*=us-ascii''a%09b", "\r\n boundary=\"a\tb\"", "; charset=\"x\" boundary=\"a\r\n\tb\""
+            })
+    void findsABoundaryInAnyForm(String parameters) throws IOException {
+        client.appendMessage(
+                "INBOX", "Content-Type: multipart/mixed" + parameters + "\r\n\r\n--a\tb\r\n\r\nhello\r\n--a\tb--\r\n");
+        assertThat(client.requireOk("FETCH 4 (BODY BODY[1])")).contains("\"MIXED\")", "{5}hello");
+    }
+
+    @Test
+    void servesAMultipartWithoutPartsAsOneText() throws IOException {
+        client.appendMessage("INBOX", "Content-Type: multipart/alternative\r\n\r\nhello");
+        assertThat(client.requireOk("FETCH 4 BODY[1]")).contains("{5}hello");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"MYRIGHTS %s", "LIST \"\" %s RETURN (MYRIGHTS)"})
+    void encodesTheNameOfAMyRightsResponse(String command) throws IOException {
+        client.requireOk("CREATE R&-D&APw-");
+        assertThat(client.requireOk(command.formatted("R&-D&APw-"))).contains("* MYRIGHTS \"R&-D&APw-\"");
+    }
+
     @Test
     void convertsALatin1SubjectToUtf8() throws IOException {
         client.appendMessage("INBOX", "Subject: ü\r\n\r\n");

@@ -23,7 +23,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -61,7 +60,7 @@ public record AccountTransfer(
                     moveBatch(staging, batch, messages.expectedCount() != 0, published);
                 }
             } else {
-                publishCopies(staging, staged, published);
+                publishCopies(staging, staged, List.of(), published);
             }
             return published;
         } catch (RuntimeException exception) {
@@ -90,7 +89,7 @@ public record AccountTransfer(
         }
     }
 
-    /** The claim decides which of two concurrent moves gets a message. */
+    /** The claim decides which of two concurrent moves gets a message, and with which flags. */
     private void moveBatch(
             FolderReference staging, List<MessageChange> batch, boolean requiresAll, List<MessageChange> published) {
         MoveClaim claim = MoveClaim.newBuilder()
@@ -99,13 +98,24 @@ public record AccountTransfer(
                 .build();
         MessageSet originals =
                 new MessageSet(collectUids(batch, MessageChange::getBefore), requiresAll ? batch.size() : 0);
-        Set<Long> claimedUids = source.messages().claimMessages(sourceFolder, originals, claim);
-        List<MessageChange> claimed = batch.stream()
-                .filter(change -> claimedUids.contains(change.getBefore().getUid()))
-                .toList();
+        Map<Long, StoredMessage> claimedByUid = source.messages().claimMessages(sourceFolder, originals, claim);
+        List<MessageChange> claimed = new ArrayList<>();
+        List<StoredMessage> flagOverrides = new ArrayList<>();
+        for (MessageChange change : batch) {
+            StoredMessage current = claimedByUid.get(change.getBefore().getUid());
+            if (current != null) {
+                claimed.add(change);
+                if (current.getModSeq() != change.getBefore().getModSeq()) {
+                    flagOverrides.add(StoredMessage.newBuilder()
+                            .setUid(change.getAfter().getUid())
+                            .addAllFlags(current.getFlagsList())
+                            .build());
+                }
+            }
+        }
         List<UidInterval> uids = collectUids(claimed, MessageChange::getBefore);
         try {
-            publishCopies(staging, claimed, published);
+            publishCopies(staging, claimed, flagOverrides, published);
         } catch (KopraException exception) {
             if (!target.group().hasUnknownOutcome()) {
                 source.group().runCleanup(() -> source.messages().releaseClaim(sourceFolder, uids, claim));
@@ -118,7 +128,11 @@ public record AccountTransfer(
     }
 
     /** Moves the copies of {@code staged} to the target folder, and adds their changes to {@code published}. */
-    private void publishCopies(FolderReference staging, List<MessageChange> staged, List<MessageChange> published) {
+    private void publishCopies(
+            FolderReference staging,
+            List<MessageChange> staged,
+            List<StoredMessage> flagOverrides,
+            List<MessageChange> published) {
         Iterator<MessageChange> changes = staged.iterator();
         target.messages()
                 .copyMessages(
@@ -127,6 +141,7 @@ public record AccountTransfer(
                         CopyMessages.newBuilder()
                                 .setTarget(targetFolder)
                                 .setIsMove(true)
+                                .addAllFlagOverrides(flagOverrides)
                                 .build(),
                         move -> published.add(changes.next().toBuilder()
                                 .setAfter(move.getAfter())

@@ -21,7 +21,7 @@ import io.kopra.mailstore.proto.StoredMessage;
 import io.kopra.mailstore.proto.UidInterval;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -91,11 +91,11 @@ public record Messages(AccountGroup group) {
     }
 
     /**
-     * Claims the messages of {@code messages} that exist, which are at most one batch, and returns their UIDs.
+     * Claims the messages of {@code messages} that exist, which are at most one batch, and returns their current rows by UID.
      *
      * @throws KopraException with {@link Refusal#MESSAGE_CLAIMED} if another transfer has claimed one
      */
-    Set<Long> claimMessages(FolderReference folder, MessageSet messages, MoveClaim claim) {
+    Map<Long, StoredMessage> claimMessages(FolderReference folder, MessageSet messages, MoveClaim claim) {
         AccountResult result = group.callProcedure(createFirstCall(folder)
                 .addAllUids(messages.uids())
                 .setExpectedMessageCount(messages.expectedCount())
@@ -105,8 +105,7 @@ public record Messages(AccountGroup group) {
                     ErrorCode.UNAVAILABLE, "A MOVE between accounts requires an upgrade of the nodes of release 0.6.0");
         }
         return result.getChangesList().stream()
-                .map(change -> change.getBefore().getUid())
-                .collect(Collectors.toSet());
+                .collect(Collectors.toMap(change -> change.getBefore().getUid(), MessageChange::getBefore));
     }
 
     /** Needs no right, and follows a renamed folder. */

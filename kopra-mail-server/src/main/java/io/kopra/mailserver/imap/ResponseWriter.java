@@ -14,6 +14,7 @@ import org.apache.james.imap.encode.ImapEncoder;
 import org.apache.james.imap.encode.ImapResponseWriter;
 import org.apache.james.imap.encode.main.DefaultImapEncoderFactory;
 import org.apache.james.imap.message.Literal;
+import org.apache.james.imap.message.response.MyRightsResponse;
 
 /** Encodes responses into a connection. A slow reader blocks the writing thread. */
 final class ResponseWriter implements ImapProcessor.Responder, ImapResponseWriter {
@@ -28,7 +29,16 @@ final class ResponseWriter implements ImapProcessor.Responder, ImapResponseWrite
 
     @Override
     public void respond(ImapResponseMessage response) {
-        writeOrAbort(() -> ENCODER.encode(response, composer));
+        if (response instanceof MyRightsResponse rights) {
+            // James's encoder of this response omits the name's modified UTF-7.
+            writeOrAbort(() -> composer.untagged()
+                    .message("MYRIGHTS")
+                    .mailbox(rights.getMailboxName().asString())
+                    .quote(rights.getMyRights().serialize())
+                    .end());
+        } else {
+            writeOrAbort(() -> ENCODER.encode(response, composer));
+        }
     }
 
     /** {@code response} must write whole lines. */

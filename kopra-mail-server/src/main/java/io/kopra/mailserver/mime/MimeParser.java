@@ -6,6 +6,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.james.mime4j.codec.Base64InputStream;
 import org.apache.james.mime4j.codec.QuotedPrintableInputStream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,7 @@ public final class MimeParser {
     private static final int MAX_PARTS = 10_000;
 
     private static final int MAX_BOUNDARY_CHARS = 1_000;
+    private static final Pattern ESCAPED_BYTE = Pattern.compile("%(\\p{XDigit}{2})");
 
     private final ByteRange range;
     private final LineReader lines;
@@ -93,8 +97,9 @@ public final class MimeParser {
         if (kind == MimePart.Kind.MESSAGE && isEncoded && decodedMessages != null) {
             children.add(parseEncodedMessage(body, fields.isBase64, decodedMessages, depth + 1));
         } else if (kind == MimePart.Kind.MULTIPART && children.isEmpty()) {
-            ByteRange empty = createRange(end, end);
-            children.add(new MimePart(MimePart.Kind.TEXT, empty, empty, 0, List.of()));
+            // The grammar requires a part, and a client that fetches by part must get the text.
+            children.add(
+                    new MimePart(MimePart.Kind.TEXT, createRange(bodyStart, bodyStart), body, lineCount, List.of()));
         }
         return new MimePart(kind, createRange(headerStart, bodyStart), body, lineCount, children);
     }
@@ -106,7 +111,7 @@ public final class MimeParser {
             fields.addLine(lines);
         }
         MediaType type = MediaType.parseField(fields.findValue("content-type"), defaultType);
-        String boundary = type.parameters().getOrDefault("boundary", "").stripTrailing();
+        String boundary = findBoundary(type.parameters()).stripTrailing();
         String encoding = ParameterizedValue.parseField(fields.findValue("content-transfer-encoding"))
                 .value();
         return new ContentFields(
@@ -115,6 +120,17 @@ public final class MimeParser {
                 type.subtype().equals("DIGEST") ? MediaType.MESSAGE : MediaType.TEXT,
                 Ascii.equalsIgnoreCase(encoding, "base64"),
                 Ascii.equalsIgnoreCase(encoding, "quoted-printable"));
+    }
+
+    /** Returns one character for each byte. */
+    private static String findBoundary(Map<String, String> parameters) {
+        String encoded = parameters.getOrDefault("boundary*", "").replaceFirst("^[^']*'[^']*'", "");
+        return parameters.getOrDefault(
+                "boundary",
+                ESCAPED_BYTE
+                        .matcher(encoded)
+                        .replaceAll(escape ->
+                                Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16)))));
     }
 
     private void parseChildren(ContentFields fields, int depth, List<MimePart> children) throws IOException {

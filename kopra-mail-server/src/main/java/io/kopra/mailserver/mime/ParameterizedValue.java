@@ -31,10 +31,19 @@ public record ParameterizedValue(String value, Map<String, String> parameters) {
 
     public static ParameterizedValue parseField(@Nullable String field) {
         List<List<HeaderToken>> elements = new ArrayList<>(List.of(new ArrayList<>()));
-        for (HeaderToken token : HeaderToken.splitTokens(field == null ? "" : field, ";=")) {
-            if (token.isSpecial(';')) {
+        List<HeaderToken> tokens = HeaderToken.splitTokens(field == null ? "" : field, ";=");
+        for (int index = 0; index < tokens.size(); index++) {
+            HeaderToken token = tokens.get(index);
+            // Some senders omit the semicolon after the value, or after a quoted parameter.
+            boolean startsParameter = index > 0
+                    && token.followsSpace()
+                    && index + 1 < tokens.size()
+                    && tokens.get(index + 1).isSpecial('=')
+                    && (elements.size() == 1 || tokens.get(index - 1).kind() == HeaderToken.Kind.QUOTED_STRING);
+            if (startsParameter || token.isSpecial(';')) {
                 elements.add(new ArrayList<>());
-            } else {
+            }
+            if (!token.isSpecial(';')) {
                 elements.getLast().add(token);
             }
         }

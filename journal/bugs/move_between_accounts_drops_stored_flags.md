@@ -1,0 +1,15 @@
+# move_between_accounts_drops_stored_flags
+
+**Found by** an independent model testing the mail server's transfers.
+
+**How it showed.** A STORE was acknowledged while a MOVE to another account ran. The moved message lacked that flag.
+
+**Cause.** A copy had the flags of the MOVE's first read, and nothing stopped a later change of the original.
+
+**Fix.** [The claim](failed_transfer_undo_loses_message.md) returns the current flags, and the commit that shows the copies uses them. A change of a claimed message's flags is refused with `NO [INUSE]`.
+
+**Rejected.** A STORE on the staged copies for each distinct set of flags, which could outlast the claim. Ignoring a STORE after the claim, which loses it if the MOVE then fails.
+
+**Cost.** For two commits, or 2 minutes after a crash, such a STORE is refused, and a FETCH that would set `\Seen` gets `BYE`.
+
+**Test.** `CommandFailureTest.moveKeepsEachAcknowledgedFlag`.

@@ -37,14 +37,14 @@ public final class BackgroundRepair {
     private static final int SATURATED_PASSES_PER_VISIT = 32;
 
     private static final class Repair {
-        final WorkKind kind;
+        final boolean isOverdueTail;
         final long commitPosition;
         final long lastPosition;
         final long startNanos;
         boolean isTimed;
 
-        Repair(WorkKind kind, Replica replica, long startNanos) {
-            this.kind = kind;
+        Repair(boolean isOverdueTail, Replica replica, long startNanos) {
+            this.isOverdueTail = isOverdueTail;
             this.startNanos = startNanos;
             commitPosition = replica.getCommitPosition();
             lastPosition = replica.getLastPosition();
@@ -69,13 +69,13 @@ public final class BackgroundRepair {
     private final Map<WorkKind, WorkIndexScan> scans = new EnumMap<>(WorkKind.class);
     private final ActiveGroups<Repair> repairs = new ActiveGroups<>();
 
+    private final OverdueTails overdueTails = new OverdueTails();
+
     private int loadingCount;
     private boolean isStepScheduled;
     private boolean isYieldingStep;
     private boolean isProbingStore;
     private long probeStartNanos;
-    private long tailCount;
-    private long previousTailCount;
 
     /** The streamed groups when no change was last unread. */
     private long earlierStreamedCount;
@@ -124,7 +124,7 @@ public final class BackgroundRepair {
      * unprocessed change of a backlog counts as a group.
      */
     public long getLaggingGroupCount() {
-        return replicaLog.countLaggingGroups() + estimateOverdueChanges() + Math.max(tailCount, previousTailCount);
+        return replicaLog.countLaggingGroups() + estimateOverdueChanges() + overdueTails.getCount();
     }
 
     /** Like {@link #estimateUnreadChanges}, and 0 if it was that within the retry interval: under load a few are often unread. */
@@ -164,8 +164,7 @@ public final class BackgroundRepair {
             }
             boolean hasStartedPass = scan.tryStartPass();
             if (hasStartedPass && kind == WorkKind.TAIL) {
-                previousTailCount = tailCount;
-                tailCount = 0;
+                overdueTails.startPass();
             } else if (hasStartedPass && kind == WorkKind.OUTBOX) {
                 waitingOutboxes.startPass();
             }
@@ -309,13 +308,14 @@ public final class BackgroundRepair {
                 return true;
             }
         }
+        boolean isOverdueTail = kind == WorkKind.TAIL && overdueTails.recordVisit(replica);
         if (stream.getLoadPressure() > 1
                 && isDeferrable(kind, replica)
                 && runtime.environment().random().nextInt(SATURATED_PASSES_PER_VISIT) != 0) {
-            tailCount += kind == WorkKind.TAIL ? 1 : 0;
-        } else if (kind == WorkKind.BEHIND || kind == WorkKind.TAIL) {
-            startRepair(kind, replica);
-
+            return true;
+        }
+        if (kind == WorkKind.BEHIND || kind == WorkKind.TAIL) {
+            startRepair(replica, isOverdueTail);
         } else {
             Objects.requireNonNull(handlers.get(kind)).accept(replica);
         }
@@ -336,15 +336,14 @@ public final class BackgroundRepair {
         return leader != null && !leader.isSuspected() && !localVoter.terms().isFenced(replica.getShard(), ballot);
     }
 
-    private void startRepair(WorkKind kind, Replica replica) {
-        tailCount += kind == WorkKind.TAIL ? 1 : 0;
+    private void startRepair(Replica replica, boolean isOverdueTail) {
         if (runtime.isDiskFull()) {
             rowFetcher.dropOutdatedRows(replica);
         } else {
             rowFetcher.startTransfer(replica);
         }
         if ((replica.getMark() != null || replica.hasTail()) && repairs.findState(replica) == null) {
-            repairs.putState(replica, new Repair(kind, replica, runtime.getNowNanos()));
+            repairs.putState(replica, new Repair(isOverdueTail, replica, runtime.getNowNanos()));
             repairer.startRepair(replica, true, 0, replica.getHighestKnownAccept());
         }
     }
@@ -362,7 +361,9 @@ public final class BackgroundRepair {
         }
         if (replica.getMark() == null && (!replica.hasTail() || replica.getCommitPosition() >= repair.lastPosition)) {
             repairs.removeState(replica);
-            tailCount -= repair.kind == WorkKind.TAIL && tailCount > 0 ? 1 : 0;
+            if (repair.isOverdueTail) {
+                overdueTails.recordResolution();
+            }
             pacer.recordRepair(replica.getCommitPosition() - repair.commitPosition);
         }
     }

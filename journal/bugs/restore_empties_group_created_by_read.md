@@ -6,10 +6,14 @@
 
 **Cause.** The state has no flag for a first write, and the position was taken as one.
 
-**Fix.** Each commit leaves one transaction record, and only a commit without writes is a hidden entry. So a group without rows whose records are as many as its hidden entries was never written,
-and a restore treats it as absent from the backup. The rule does not apply if a record may have expired or been erased, or after a restore or a use of queues. It reads only the backup, so it covers existing ones.
+**Fix.** Each commit that writes leaves a transaction record above position 0. So a group without rows whose records are all at position 0, or refusals, was never written,
+and a restore treats it as absent from the backup. The rule does not apply if a record may have expired, or after a restore or a use of queues. It reads only the backup, so it covers existing ones.
+It also keeps the rows in `grpc_refusal_creates_group_before_finalize`, where a refusal gives the position below cluster version 3.
 
-**Remains.** A group to which 0.6.0 gave a position for a resend or in a restore. That commit's entry and record equal those of a write that deleted the group's rows, which a restore must undo.
+**Failed attempt.** Comparing the number of records with that of hidden entries, which also covered later calls without writes. A tester found `restore_skips_emptied_group`: a change of
+the readers is now a hidden entry without a record, so two of those masked two writes.
+
+**Remains.** A group that has answered a call without writes after 0.6.0 gave it a position, or that got one for a resend or in a restore. That record equals the one of a write that deleted the group's rows, which a restore must undo.
 Treating every group without rows as absent would keep rows that the operator asked to remove.
 
 **Cost.** A restore reads the first chunk of each group without rows.

@@ -10,10 +10,14 @@
 The export omits the group itself as a receiver if its marks cover the message, since an applied message stays in the outbox until a cleanup. A timer that has the same key at the cut wins.
 A restore of the cluster keeps the message, with its timer's name.
 
+**Failed attempt.** A tester found `restored_timer_repeats_queued_call`: the restore keeps the live outbox, so a deferred call was both queued and restored, and was applied twice.
+A timer that fired after the backup always had that fault. Now the last chunk searches the first 8 MiB of the outbox, and drops each staged timer whose call is there, unless the group has applied it.
+Checking at each timer's own chunk was rejected, because the call can be applied before the switch.
+
 **Rejected.** Refusing each cancellation of a mail without a timer. That state is also the ordinary one while the call is on its way, and it would leave other applications' timers lost.
 
 **Not covered.** A message that was enqueued below version 3 names no timer, so the backups of 0.6.0 cannot be repaired.
 
 **Cost.** The key and the group's id in each fired message, and up to three reads for each in an export.
 
-**Test.** `TimerEditorTest.groupRestoreSuspendsTheFiredTimersWhoseCallsItOmits`.
+**Test.** `TimerEditorTest.groupRestoreSuspendsTheFiredTimersWhoseCallsItOmits` and `groupRestoreOmitsATimerWhoseCallIsStillQueued`.

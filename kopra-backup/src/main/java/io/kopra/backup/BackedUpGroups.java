@@ -6,7 +6,6 @@ import com.google.protobuf.UnknownFieldSet;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.GroupEntry;
-import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.Repository;
@@ -48,34 +47,26 @@ final class BackedUpGroups {
                 chunk.hasCutPosition() ? chunk.getCutPosition() <= hiddenEntryCount : entry.getClientPosition() == 0;
         // That release stored the history id that clients see, or none for a group with an entry after the cut.
         boolean hasOnlyHiddenEntries = isAtPositionZero && entry.getHistoryId() == HistoryIds.NONE;
-        // Each commit leaves one record, and a write is not hidden. The entries that reads have appended leave none.
-        boolean hasOnlyHiddenCommits = stored.getBatchCount() == 1
-                && chunk.getTransactionRowsCount() == hiddenEntryCount
+        // A commit's write leaves a record above position 0. A delivery, a restore and the expiry of records leave
+        // other traces.
+        boolean hasNoWrite = stored.getBatchCount() == 1
+                && chunk.getTransactionRowsCount() > 0
                 && !state.hasField(TRANSACTION_FLOOR_FIELD_NUMBER)
                 && !state.hasField(LAST_RESTORE_FIELD_NUMBER)
+                && chunk.hasStoredState()
                 && !chunk.getIsDeleted()
                 && !chunk.getUsesQueues()
                 && chunk.getTimerRowsCount() == 0
                 && chunk.getTransactionRowsList().stream()
-                        .noneMatch(row -> isErased(parseFields(repository, entry, row.getValue())));
+                        .noneMatch(row -> mayHaveWritten(parseFields(repository, entry, row.getValue())));
         return entry.toBuilder()
-                .setIsUnwritten(hiddenEntryCount > 0 && (hasOnlyHiddenEntries || hasOnlyHiddenCommits))
+                .setIsUnwritten((hiddenEntryCount > 0 && hasOnlyHiddenEntries) || hasNoWrite)
                 .build();
     }
 
-    /** An erasure appends hidden entries without records. A record has the field numbers of a response. */
-    private static boolean isErased(UnknownFieldSet record) {
-        return record.hasField(Response.IS_RESULT_ERASED_FIELD_NUMBER)
-                || record.getField(Response.ERROR_FIELD_NUMBER).getLengthDelimitedList().stream()
-                        .anyMatch(BackedUpGroups::lacksMessage);
-    }
-
-    private static boolean lacksMessage(ByteString encodedError) {
-        try {
-            return RequestError.parseFrom(encodedError).getMessage().isEmpty();
-        } catch (InvalidProtocolBufferException _) {
-            return true;
-        }
+    /** A record has the field numbers of a response. */
+    private static boolean mayHaveWritten(UnknownFieldSet record) {
+        return record.hasField(Response.POSITION_FIELD_NUMBER) && !record.hasField(Response.ERROR_FIELD_NUMBER);
     }
 
     private static UnknownFieldSet parseFields(Repository repository, GroupEntry entry, ByteString message) {

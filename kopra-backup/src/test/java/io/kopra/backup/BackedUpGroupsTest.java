@@ -48,12 +48,9 @@ class BackedUpGroupsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "2, false, true",
-        "3, false, false", // A commit has taken a position
-        "2, true, false" // One hidden entry may be that of the erasure
+    @CsvSource({"0, false, true", "1, true, true", "1, false, false" // Writes, although the hidden entries are as many
     })
-    void recognizesAGroupWhosePositionsAreThoseOfReads(int recordCount, boolean isErased, boolean isUnwritten) {
+    void recognizesAGroupWhosePositionsAreThoseOfReads(long position, boolean isRefusal, boolean isUnwritten) {
         GroupChunk.Builder chunk = GroupChunk.newBuilder()
                 .setStoredState(UnknownFieldSet.newBuilder()
                         .addField(
@@ -61,13 +58,12 @@ class BackedUpGroupsTest {
                                 UnknownFieldSet.Field.newBuilder().addVarint(2).build())
                         .build()
                         .toByteString());
-        for (int index = 0; index < recordCount; index++) {
-            chunk.addTransactionRowsBuilder()
-                    .setValue(Response.newBuilder()
-                            .setPosition(index)
-                            .setIsResultErased(isErased)
-                            .build()
-                            .toByteString());
+        for (int index = 0; index < 2; index++) {
+            Response.Builder record = Response.newBuilder().setPosition(position);
+            if (isRefusal) {
+                record.getErrorBuilder().setIsRetryable(true);
+            }
+            chunk.addTransactionRowsBuilder().setValue(record.build().toByteString());
         }
         GroupEntry.Builder entry = GroupEntry.newBuilder()
                 .setGroupId("mailbox")

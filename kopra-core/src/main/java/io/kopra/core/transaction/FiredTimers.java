@@ -1,10 +1,13 @@
 package io.kopra.core.transaction;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.protobuf.ByteString;
 import io.kopra.api.DeliveryMarks;
 import io.kopra.api.Mutations;
 import io.kopra.api.proto.ExportedMessage;
 import io.kopra.api.proto.FiredTimer;
+import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Row;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Authority;
@@ -12,12 +15,42 @@ import io.kopra.core.proto.EncodedQueueMessage;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.StoredTimer;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the unapplied call of a timer back into that timer, for a restore that omits the group's outbox. */
 final class FiredTimers {
+    /** Bounds the part of the outbox that one entry searches. */
+    private static final int MAX_SEARCHED_BYTES = 8 << 20;
+
     private FiredTimers() {}
+
+    /** Returns the due times, by key, of the timers whose calls are in the outbox before {@code entry}, and not applied by the group itself. */
+    static SetMultimap<ByteString, Long> findQueuedTimers(EntryBuilder entry) {
+        SetMultimap<ByteString, Long> dueTimesByKey = LinkedHashMultimap.create();
+        ByteString startKey = RowSpace.OUTBOX_MESSAGES.encodeKey(ByteString.EMPTY);
+        boolean hasMore = entry.getContext().state().getOutboxMessageCount() > 0;
+        for (long byteCount = 0; hasMore && byteCount < MAX_SEARCHED_BYTES; ) {
+            QueryResult page = ResultEraser.scanPage(RowSpace.OUTBOX_MESSAGES, startKey, entry);
+            for (Row row : page.getRowsList()) {
+                ExportedMessage envelope = EncodedExport.convertOutboxMessage(
+                                Mutations.createRow(RowSpace.OUTBOX_MESSAGES.encodeKey(row.getKey()), row.getValue()),
+                                _ -> false)
+                        .envelope();
+                if (envelope.hasFiredTimer()
+                        && !isAppliedBySender(envelope, entry.getContext().rows()::getValue)) {
+                    dueTimesByKey.put(
+                            envelope.getFiredTimer().getKey(),
+                            envelope.getFiredTimer().getDueMillis());
+                }
+            }
+            byteCount += page.getSerializedSize();
+            hasMore = page.getHasMore();
+            startKey = hasMore ? ResultEraser.encodeNextKey(RowSpace.OUTBOX_MESSAGES, page) : startKey;
+        }
+        return dueTimesByKey;
+    }
 
     /** Returns null unless {@code message} is the call of a timer that some receiver may lack, and whose key is free in {@code rows}. */
     static @Nullable Row createTimerRow(EncodedExport message, GroupState state, CutRows rows) {
@@ -32,7 +65,7 @@ final class FiredTimers {
         }
         EncodedQueueMessage call = StoredMessages.parseMessage(EncodedQueueMessage.parser(), message.content());
         List<String> receiverIds = call.getReceiverGroupIdsList().stream()
-                .filter(groupId -> !groupId.equals(timer.getGroupId()) || !isAppliedBySender(envelope, rows))
+                .filter(groupId -> !groupId.equals(timer.getGroupId()) || !isAppliedBySender(envelope, rows::getValue))
                 .toList();
         if (receiverIds.isEmpty()) {
             return null;
@@ -53,13 +86,14 @@ final class FiredTimers {
     }
 
     /** An applied message stays in the outbox until a cleanup. The second mark is that of a deletion. */
-    private static boolean isAppliedBySender(ExportedMessage envelope, CutRows rows) {
+    private static boolean isAppliedBySender(
+            ExportedMessage envelope, Function<ByteString, @Nullable ByteString> readValue) {
         String groupId = envelope.getFiredTimer().getGroupId();
         return Stream.of(
                         MarkRows.encodeKey(groupId, envelope.getShardGeneration(), envelope.getProposerId()),
                         MarkRows.encodeKey(groupId, 0, 0))
                 .anyMatch(key -> {
-                    ByteString value = rows.getValue(RowSpace.HIGH_WATER_MARKS.encodeKey(key));
+                    ByteString value = readValue.apply(RowSpace.HIGH_WATER_MARKS.encodeKey(key));
                     return DeliveryMarks.coversMessage(
                             MarkRows.decodeMark(key, value), DeliveryMarks.getMessageId(envelope));
                 });

@@ -11,8 +11,8 @@ import io.kopra.api.proto.Row;
 import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.StoredTimer;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The timers' part of a restore. They are staged and switched with the user rows. The restore of a whole cluster also undoes
@@ -25,15 +25,15 @@ final class RestoredTimers {
     static void stageTimers(RestoreChunk chunk, String groupId, Authority callerAuthority, EntryBuilder entry) {
         TimerRows layout = TimerRows.getStagingRows(entry.getContext().state());
         boolean hasEarlierTimers = entry.getState().hasStagedTimers();
-        Set<ByteString> timerKeys = new HashSet<>();
+        Map<ByteString, StoredTimer> chunkTimers = new HashMap<>();
         for (Row row : chunk.getTimerRowsList()) {
             StoredTimer timer = parseTimer(row, chunk.getGeneration() == 0, groupId, callerAuthority);
-            if (!timerKeys.add(row.getKey())
+            if (chunkTimers.containsKey(row.getKey())
                     || (hasEarlierTimers && entry.readValue(layout.timerSpace(), row.getKey()) != null)) {
                 throw new KopraException(ErrorCode.INVALID_REQUEST, "timer_rows has a key more than once");
             }
-            layout.createPuts(row.getKey(), timer).forEach(entry::addMutation);
-            TimerEditor.summarizeTimer(timer, entry.getState().getStagedTimersBuilder());
+            stageTimer(row.getKey(), timer, layout, entry);
+            chunkTimers.put(row.getKey(), timer);
         }
         for (Row row : chunk.getFiredTimerRowsList()) {
             // A suspended timer is one row, so it can replace another suspended one.
@@ -41,12 +41,32 @@ final class RestoredTimers {
                 throw new KopraException(ErrorCode.INVALID_REQUEST, "fired_timer_rows follows a pending timer");
             }
             StoredTimer timer = parseTimer(row, /* mustSuspend= */ true, groupId, callerAuthority);
-            layout.createPuts(row.getKey(), timer).forEach(entry::addMutation);
-            TimerEditor.summarizeTimer(timer, entry.getState().getStagedTimersBuilder());
+            stageTimer(row.getKey(), timer, layout, entry);
+            chunkTimers.put(row.getKey(), timer);
         }
         if (chunk.getIsLast() && !entry.getState().hasStagedTimers()) {
             checkBackupHasNoPendingTimer(chunk);
+        } else if (chunk.getIsLast() && chunk.getGeneration() == 0) {
+            removeQueuedTimers(chunkTimers, layout, entry);
         }
+    }
+
+    private static void stageTimer(ByteString timerKey, StoredTimer timer, TimerRows layout, EntryBuilder entry) {
+        layout.createPuts(timerKey, timer).forEach(entry::addMutation);
+        TimerEditor.summarizeTimer(timer, entry.getState().getStagedTimersBuilder());
+    }
+
+    /** The restore keeps the outbox, so a timer whose call waits there would have it twice. No read of {@code entry} shows {@code chunkTimers}. */
+    private static void removeQueuedTimers(
+            Map<ByteString, StoredTimer> chunkTimers, TimerRows layout, EntryBuilder entry) {
+        FiredTimers.findQueuedTimers(entry).asMap().forEach((timerKey, dueTimes) -> {
+            StoredTimer timer = chunkTimers.containsKey(timerKey)
+                    ? chunkTimers.get(timerKey)
+                    : layout.readStoredTimer(timerKey, entry.getContext().rows());
+            if (timer != null && timer.getIsSuspended() && dueTimes.contains(timer.getDueMillis())) {
+                layout.createDeletes(timerKey, timer).forEach(entry::addMutation);
+            }
+        });
     }
 
     /** The {@code kopra} command of release 0.5.0 sends no {@code timer_rows}, even if its backup has some. */

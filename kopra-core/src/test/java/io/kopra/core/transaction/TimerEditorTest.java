@@ -41,6 +41,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TimerEditorTest {
     private static final String REVOKED_KEY_HASH = "f0123456".repeat(8);
@@ -390,25 +392,54 @@ class TimerEditorTest {
         assertThat(fireTimers(10)).isEqualTo(3);
         commitChanges(createSchedule("rescheduled", 30), createSchedule("twice", 20));
         assertThat(fireTimers(20)).isOne();
-        Row firstRow = group.listStoredRows(RowSpace.OUTBOX_MESSAGES).getFirst();
-        Call.Builder delivery = createCall(createCommit()).toBuilder();
-        delivery.getDeliveryBuilder()
-                .setSenderGroupId(GROUP_ID)
-                .setSequence(OutboxKeys.decodeSequence(firstRow.getKey()).toBuilder()
-                        .setProposerId(listOutbox().getFirst().getProposerId()))
-                .setMessage(TestCalls.createDeliveredMessage("other"));
-        assertThat(group.submitCall(delivery.build()).hasError()).isFalse();
+        deliverOwnMessages(1);
         List<Row> firedRows =
                 group.exportChunk(ExportGroup.getDefaultInstance()).getFiredTimerRowsList();
 
-        assertThat(group.restoreBackup(createBackup().addAllFiredTimerRows(firedRows))
-                        .hasError())
-                .isFalse();
+        RestoreChunk.Builder backup = createBackup().addAllFiredTimerRows(firedRows);
+        deliverOwnMessages(4);
+
+        assertThat(group.restoreBackup(backup).hasError()).isFalse();
 
         assertThat(listTimers()).containsExactly("rescheduled@30 suspended", "twice@20 suspended");
         assertThat(TimerRows.parseMessage(StoredMessages.parseMessage(
                         StoredTimer.parser(), firedRows.getFirst().getValue())))
                 .isEqualTo(createMessage("twice", List.of()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void groupRestoreOmitsATimerWhoseCallIsStillQueued(boolean hasTwoChunks) {
+        group.clusterVersion = ClusterVersions.RELEASE_0_7;
+        commitChanges(createSchedule("applied", 9), createSchedule("fired", 10), createSchedule("later", 20));
+        assertThat(fireTimers(10)).isEqualTo(2);
+        RestoreChunk.Builder backup = createBackup()
+                .setRestoreId(1)
+                .addAllFiredTimerRows(
+                        group.exportChunk(ExportGroup.getDefaultInstance()).getFiredTimerRowsList());
+        if (hasTwoChunks) {
+            assertThat(group.restoreBackup(backup.setIsLast(false)).hasError()).isFalse();
+            backup.setIsLast(true).setChunkIndex(1).clearTimerRows().clearFiredTimerRows();
+        }
+        assertThat(fireTimers(20)).isOne();
+        deliverOwnMessages(1);
+
+        assertThat(group.restoreBackup(backup).hasError()).isFalse();
+
+        assertThat(listTimers()).containsExactly("applied@9 suspended");
+    }
+
+    /** Applies the first {@code messageCount} messages of the outbox, and leaves them there. */
+    private void deliverOwnMessages(int messageCount) {
+        for (Row row : group.listStoredRows(RowSpace.OUTBOX_MESSAGES).subList(0, messageCount)) {
+            Call.Builder delivery = createCall(createCommit()).toBuilder();
+            delivery.getDeliveryBuilder()
+                    .setSenderGroupId(GROUP_ID)
+                    .setSequence(OutboxKeys.decodeSequence(row.getKey()).toBuilder()
+                            .setProposerId(listOutbox().getFirst().getProposerId()))
+                    .setMessage(TestCalls.createDeliveredMessage("other"));
+            assertThat(group.submitCall(delivery.build()).hasError()).isFalse();
+        }
     }
 
     private static TimerChange createSchedule(String name, long dueMillis) {

@@ -13,6 +13,7 @@ import io.kopra.client.CommitOutcome;
 import io.kopra.client.ReadMode;
 import io.kopra.junit.KnownBug;
 import io.kopra.mailstore.AccountProcedure;
+import io.kopra.mailstore.Refusal;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.proto.AccountCall;
 import io.kopra.mailstore.proto.Folder;
@@ -90,6 +91,18 @@ class CommandFailureTest extends ServerFixture {
 
         client.requireOk("MOVE 1:2 " + BOB_INBOX);
         assertThat(bob.requireOk("UID FETCH 1:2 FLAGS")).contains("(FLAGS () UID 1)", "(FLAGS (early) UID 2)");
+    }
+
+    @Test
+    void storeWaitsForTheEndOfAClaim() throws IOException {
+        interceptor.interceptOnce(
+                matchCall(AccountCall::hasStoreFlags),
+                (_, _) -> new CommitOutcome.Refused(
+                        TransactionId.fromName("refused"),
+                        Refusal.MESSAGE_CLAIMED.createException("Injected").getError(),
+                        0,
+                        0));
+        assertThat(client.requireOk("STORE 1 +FLAGS (x)")).contains("FLAGS (x)");
     }
 
     @Test

@@ -48,6 +48,11 @@ import org.jspecify.annotations.Nullable;
 public final class AccountGroup implements ReadTransaction {
     private static final Logger LOGGER = Logger.getLogger(AccountGroup.class.getName());
 
+    /** A claim ends after two commits, unless its server has failed. */
+    private static final int MAX_CLAIM_RETRIES = 15;
+
+    private static final Duration CLAIM_RETRY_DELAY = Duration.ofMillis(200);
+
     private final KopraClient client;
     private final String owner;
     private final String groupId;
@@ -265,15 +270,22 @@ public final class AccountGroup implements ReadTransaction {
         return readResults(List.of(Query.newBuilder().setScan(scan).build())).getFirst();
     }
 
-    /** Repeats {@code call} in the next second while it is {@link Refusal#TOO_EARLY}. */
+    /** Repeats {@code call} in the next second while it is {@link Refusal#TOO_EARLY}, and waits briefly for the end of a claim. */
     private CommitOutcome submitCall(AccountCall.Builder call) {
         call.setQuotaBytes(storage.quotaBytes()).addAllFollowUpQueries(followUpQueries);
+        int claimRetryCount = 0;
         while (true) {
             ByteString argument =
                     call.setWallMillis(System.currentTimeMillis()).build().toByteString();
             CommitOutcome outcome = client.callProcedure(groupId, AccountProcedure.NAME, argument, storage.timeout());
-            if (!(outcome instanceof CommitOutcome.Refused refused
-                    && refused.error().getRefusalCode().equals(Refusal.TOO_EARLY.name()))) {
+            String refusalCode = outcome instanceof CommitOutcome.Refused refused
+                    ? refused.error().getRefusalCode()
+                    : "";
+            if (refusalCode.equals(Refusal.MESSAGE_CLAIMED.name()) && claimRetryCount++ < MAX_CLAIM_RETRIES) {
+                Uninterruptibles.sleepUninterruptibly(CLAIM_RETRY_DELAY);
+                continue;
+            }
+            if (!refusalCode.equals(Refusal.TOO_EARLY.name())) {
                 return outcome;
             }
             ReadRequest request = ReadRequest.newBuilder()

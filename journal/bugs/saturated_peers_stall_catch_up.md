@@ -13,10 +13,11 @@
 | Each new standby restarted the schedule, whose start is slow | An unfinished stream keeps its elapsed time. The entries that it had applied are not sent again |
 | A node that was 100 ms behind its peers' frames ran no background step, so tails and outboxes waited too | After one lease duration, it runs one step in eight |
 
-**Result.** In one run of the script, on cores that were shared with other work, the catch-up took 40 s, and the cluster then carried the rate again. The fixes were not measured singly.
+**Result.** In two runs of the script, at 9,956 and 19,035 a second, the catch-up took 40 and 44 s. Up to 11,000 transactions a second still failed during it. Both runs also had bursts of failures
+a minute later, which we did not trace: the cores were shared with other work. The fixes were not measured singly. No test covers the kept schedule.
 
 **Rejected.** Putting only some shards back on standby. The lag lasts for several ticks, so each rule of that kind reaches all shards anyway.
 
 **Cost.** A saturated node refuses more requests while it serves a catch-up or a copy.
 
-**Tests.** `BulkShareTest`, `OutageProgressScenarioTest.streamAppliesLatePages`.
+**Tests.** `BulkShareTest`, `OutageProgressScenarioTest.streamAppliesLatePages`, `SaturatedVoterScenarioTest.laggingVoterStreamsWithoutLeavingItsStandbyAndThenReturns`.

@@ -3,7 +3,7 @@
 A model that wrote none of the earlier arguments read each bug below, to decide whether a fix is left to try. They are the known bugs of 0.6.0 that no fixer had been given, and twelve remainders of fixes.
 
 A **limit** needs two runs that give a node the same disk and messages, and demand different answers, or a promise that every fix would break. A rare trigger or a costly fix is no limit.
-Where a verdict names a class, that code was read. The others, and each "fixed" that links to another model's entry, rest on the journal and the manual. No proposed fix below has been built.
+Where a verdict names a class, that code was read. The others, and each "fixed" that links to another model's entry, rest on the journal and the manual. No "fix to try" has been built.
 
 | Bug | Verdict | Reason, or the fix |
 |---|---|---|
@@ -29,7 +29,7 @@ Where a verdict names a class, that code was read. The others, and each "fixed" 
 | `erased_flag_missing_after_earlier_restore` | Limit | The earlier release stored the same bytes as for an empty result. Marking every old empty result as erased would be wrong for those |
 | `first_release_restore_after_rollback_keeps_refusal` | Fix to try | [Its proof](bugs/first_release_restore_after_rollback_keeps_refusal.md) shows only that no answer is exact. An unknown outcome is never wrong, and a generated id may get one anyway after its window. So the restore of a file without ids can forget generated ids' refusals |
 | `positions_fall_and_repeat` | Limit | After a loss, no survivor knows the highest position that was given out, so a jump by any constant is only probable. `requireAtLeast` has no history id to compare; one that takes an id is a feature |
-| `refused_read_leaves_procedure_state` | Fix to try | `RunningCall.readRows` keeps the classes unless `CriticalSections` finds a lock. Unsynchronized shared state is a data race among 128 calls anyway, but a `ThreadLocal` is not. Drop the thread's values of each `ProcedureThreadLocal` when a read is refused |
+| `refused_read_leaves_procedure_state` | Fixed for thread-local state | [Its entry](bugs/refused_read_leaves_procedure_state.md). For other state, a fix to try is to let the read wait for memory instead of throwing |
 | `oneof_merge_keeps_index_entry` | Fixed for queries | [Its entry](bugs/oneof_merge_keeps_index_entry.md), which names the remainder |
 | `writeless_id_is_refused_over_grpc` | Fixed | [Its entry](bugs/resolve_commit_refuses_writeless_transaction.md) |
 | `upgrade_makes_unreplayable_dead_letters` | Fix to try | `Authorities.intersectAuthorities` rightly refuses the sender's authority, since the message crosses tenants. But nothing keeps an admin from replaying it with the admin's own, by an explicit option. Until then its content can be listed and sent again |
@@ -53,7 +53,7 @@ Where a verdict names a class, that code was read. The others, and each "fixed" 
 | `node_exceeds_memory_setting` | No bug | `--node-memory` exists only for a local cluster, and is documented as sizing the heap and the cache. Memory follows the settings and not the data, as promised. A limit on the whole process is a feature |
 | `backup_command_memory_grows_with_packs` | Fix to try | Compare the listings one prefix of the packs' names at a time. It matters from tens of TB on |
 | `stored_abandoned_cycle_never_rebuilt` | Fix to try | The entry shows that a copy to another node of the site is safe, and a second member of the same node is such a target. It needs two forced starts under 0.4.0, and adding a node repairs it |
-| `redeployed_jar_meets_old_registrations` | Fix to try | `ProcedureLoader` waits for the collection of its own last loader only. Run a new version in a child while a security provider or an MBean belongs to another version's loader |
+| `redeployed_jar_meets_old_registrations` | Fixed | [Its entry](bugs/redeployed_jar_meets_old_registrations.md) |
 | `blocked_procedure_stops_queue` | Fixed | [Its entry](bugs/blocked_procedure_stops_queue.md), now with static initializers |
 | `blocked_procedures_hold_write_permits` | Limit | The permits stand for memory that the calls really hold, so lending them exhausts the heap. `WritePipeline.abandonIfOverdue` releases them at the procedure timeout, which bounds each delay |
 | `jdk_update_stops_procedures_in_outage` | Fix to try | The entry assumes that spawning needs `jspawnhelper`. With `-Djdk.lang.Process.launchMechanism=FORK` it does not, so a child can start from the new JDK |

@@ -13,7 +13,7 @@ so the rule needs no list of registries. It also covers native libraries and a j
 - Repeating in a child each call that fails in a new copy. A procedure that catches the provider's exception would commit a wrong result, such as "invalid key".
 - Never loading again. One stop for garbage would move every jar to the child until a restart.
 
-**Not covered.** State in the JDK that refers to no class of the jar, such as a system property. A second deployment of a jar that registers itself still meets the first one's registrations, as in 0.6.0.
+**Not covered.** State in the JDK that refers to no class of the jar, such as a system property. A second deployment has [its own fix](redeployed_jar_meets_old_registrations.md).
 
 **Cost.** Each discard forces a full garbage collection, and up to four if the loader stays reachable. Such a version stays in the child until the node restarts. There each read is a
 round trip, and a timeout ends the process, whose other calls are repeated alone or get `OVERLOADED`.

@@ -5,11 +5,16 @@ import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
 import io.kopra.api.proto.AdminGrpc;
 import io.kopra.api.proto.GetStatusRequest;
+import io.kopra.api.proto.Member;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.Redirect;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.api.proto.Site;
+import io.kopra.client.ClientConfig;
 import io.kopra.client.config.Channels;
+import io.kopra.client.config.TlsFiles;
 import io.kopra.core.environment.MemoryPool;
 import io.kopra.core.model.NodeSettings.Capacity;
 import io.kopra.core.model.NodeSettings.Timing;
@@ -141,6 +146,16 @@ public final class StubServer implements AutoCloseable {
                 new RpcServer.Services(kopraService, admin, network, () -> revokedKeyHashes),
                 limits);
         reactor.start(() -> Long.MAX_VALUE);
+    }
+
+    /** Returns the configuration of a Java client, and gives {@link #shardMap} a shard by which it can route. */
+    public ClientConfig prepareClient(TlsFiles files) {
+        shardMap = shardMap.toBuilder()
+                .addSites(Site.newBuilder().setName("a"))
+                .addMembers(Member.newBuilder().setMemberId(1).setAddress(address))
+                .addShards(Shard.newBuilder().addMemberIds(1))
+                .build();
+        return new ClientConfig("a", Map.of("a", List.of(address)), files, Map.of());
     }
 
     public static Response.Builder createResponse(Call call) {

@@ -17,6 +17,7 @@ import io.kopra.api.proto.Site;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.MemberReport;
+import io.kopra.junit.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -98,6 +99,14 @@ class MapPlannerTest {
         skippedIds.put(forcedMembers.getLast().getMemberId(), List.copyOf(downIds));
         planOnce(Map.of());
         downIds.clear();
+
+        assertAbandonedMembersAreRebuilt();
+    }
+
+    @Test
+    @KnownBug(name = "stored_abandoned_cycle_never_rebuilt", failure = "the abandoned members after all nodes returned")
+    void rebuildsAStoredCycleOfAbandonedMembersWithoutAnotherNode() {
+        storeCycleOfAbandonedMembers();
 
         assertAbandonedMembersAreRebuilt();
     }

@@ -6,6 +6,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.proto.NodeRecord;
+import io.kopra.junit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -72,6 +73,26 @@ class MapConflictsTest {
             assertThat(MapConflicts.haveConflict(latest, other)).isTrue();
         }
         assertThat(latest.getEarlierBranchesCount()).isEqualTo(MapBranches.MAX_EARLIER_BRANCHES);
+    }
+
+    /** The higher version has never assigned the id of the other's new member, so it is no descendant. */
+    @Test
+    @KnownBug(name = "upgrade_misses_map_conflict", failure = "the conflict of the migrated maps")
+    void confirmedMapsOfFormat6ConflictIfTheHigherOneLacksAnAssignedMemberId() {
+        ShardMap lower = FIRST_MAP.toBuilder()
+                .setVersion(2)
+                .setLastMemberId(9)
+                .addMembers(Member.newBuilder().setMemberId(9))
+                .build();
+        ShardMap higher = FIRST_MAP.toBuilder()
+                .setVersion(3)
+                .setLastMemberId(3)
+                .addMembers(Member.newBuilder().setMemberId(3))
+                .build();
+
+        assertThat(MapConflicts.haveConflict(MapBranches.migrateMap(lower), MapBranches.migrateMap(higher)))
+                .as("the conflict of the migrated maps")
+                .isTrue();
     }
 
     @Test

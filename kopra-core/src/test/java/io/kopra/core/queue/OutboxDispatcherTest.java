@@ -31,6 +31,7 @@ import io.kopra.core.proto.GroupState;
 import io.kopra.core.transaction.Evaluation;
 import io.kopra.core.transaction.RowSpace;
 import io.kopra.core.transaction.TestGroup;
+import io.kopra.junit.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -289,6 +290,42 @@ class OutboxDispatcherTest {
                         .build());
         assertThat(response.getError().getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED);
         assertThat(network.listApplied(RECEIVER_ID)).containsExactly("allowed");
+    }
+
+    @Test
+    @KnownBug(name = "upgrade_makes_unreplayable_dead_letters", failure = "is outside the caller's prefix")
+    void adminReplaysAStoredMessageOutsideItsSendersPrefix() {
+        network.sendMessage("message", List.of(RECEIVER_ID));
+        assertDrained();
+        Call.Builder call = network.lastDelivery.toBuilder();
+        call.getDeliveryBuilder()
+                .setSenderGroupId("ten/sender")
+                .getAuthorityBuilder()
+                .setGroupPrefix("ten");
+        network.commitCall(call.build());
+        ResolveDeadLetter.Builder replay = ResolveDeadLetter.newBuilder()
+                .setDeadLetterId(listDeadLetters(RECEIVER_ID).getFirst().getKey());
+
+        Response response =
+                network.commitCall(createCall(RECEIVER_ID, createCommit().setResolveDeadLetter(replay)).toBuilder()
+                        .setIsPrivileged(true)
+                        .build());
+
+        assertThat(response.getError().getMessage()).isEmpty();
+    }
+
+    @Test
+    void defersAMessageWhoseProcedureIsNotInstalled() {
+        QueueMessage.Builder message = QueueMessage.newBuilder().addReceiverGroupIds(RECEIVER_ID);
+        message.getProcedureCallBuilder().setName("absent");
+        network.commitCall(createCall(
+                SENDER_ID, createCommit().setWrites(Writes.newBuilder().addMessages(message))));
+
+        network.runForMillis(60_000);
+        assertThat(listDeadLetterCodes(RECEIVER_ID)).isEmpty();
+
+        network.runForMillis(DeliveryStream.MAX_DEFERRAL.toMillis());
+        assertThat(listDeadLetterCodes(RECEIVER_ID)).containsExactly(ErrorCode.PROCEDURE_FAILED);
     }
 
     @Test

@@ -25,6 +25,7 @@ import io.kopra.api.proto.Row;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.TransactionRecord;
+import io.kopra.junit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -265,6 +266,21 @@ class RestoredTransactionsTest {
         restoreLater(group, new TestGroup().createBackup().setIsFromOtherGroup(true));
 
         assertThat(submitForCode(group, put)).isEqualTo(ErrorCode.STALE_POSITION);
+    }
+
+    /** The backup is the group's own, from before a rollback of all disks to the empty group. */
+    @Test
+    @KnownBug(name = "first_release_restore_after_rollback_keeps_refusal", failure = "the code of the restored write")
+    void leavesACancelledIdUnknownAfterABackupWithoutIdsFromBeforeARollback() {
+        Call put = createCall(createPut("key", "1").setIsResend(true));
+        RestoreChunk.Builder backup = createBackupWithoutIds(put);
+        cancelCall(put);
+
+        restoreLater(group, backup);
+
+        assertThat(submitForCode(group, put))
+                .as("the code of the restored write")
+                .isEqualTo(ErrorCode.TRANSACTION_ID_TOO_OLD);
     }
 
     private void cancelCall(Call call) {

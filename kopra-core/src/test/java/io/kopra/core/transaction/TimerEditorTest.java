@@ -36,6 +36,7 @@ import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.proto.OutboxMessage;
 import io.kopra.core.proto.StoredTimer;
+import io.kopra.junit.KnownBug;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -353,6 +354,18 @@ class TimerEditorTest {
         submitWithKey(REVOKED_KEY_ID, TestCalls.createSend("a", List.of(GROUP_ID)));
 
         assertThat(listOutbox().getFirst().getAuthority().getKeyId()).isZero();
+    }
+
+    @Test
+    @KnownBug(name = "older_timers_outlive_revocation", failure = "the messages of the revoked key")
+    void revocationStopsATimerFromBeforeClusterVersion3() {
+        submitWithKey(REVOKED_KEY_ID, createChanges(createSchedule("revoked", 10)));
+        group.clusterVersion = ClusterVersions.RELEASE_0_7;
+        revokeKey();
+
+        fireTimers(10);
+
+        assertThat(listOutbox()).as("the messages of the revoked key").isEmpty();
     }
 
     private void revokeKey() {

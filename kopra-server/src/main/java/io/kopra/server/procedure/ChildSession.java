@@ -237,6 +237,7 @@ final class ChildSession implements RowReader, TimerReader {
      * the session runs no further call.
      */
     private KopraException stopCall(KopraException failure) {
+        ProcedureThreadLocal.discardValuesAfterCall();
         if (CriticalSections.isInCriticalSection()) {
             sendEvent(createAbort(ErrorCode.OVERLOADED, "A read has failed in a critical section"));
             exitProcess.run();

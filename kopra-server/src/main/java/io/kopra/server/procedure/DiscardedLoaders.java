@@ -1,10 +1,19 @@
 package io.kopra.server.procedure;
 
+import com.google.common.collect.MapMaker;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
 import java.lang.ref.WeakReference;
+import java.security.Security;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import javax.management.InstanceNotFoundException;
+import javax.management.MBeanServer;
+import javax.management.ObjectName;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The class loaders that a node no longer uses, and that are still in its heap. A thread that a jar has started keeps its
@@ -16,16 +25,45 @@ final class DiscardedLoaders {
 
     private final List<WeakReference<ClassLoader>> loaders = new CopyOnWriteArrayList<>();
 
+    /** Those of all versions, also while they are in use. */
+    private final Set<ClassLoader> createdLoaders =
+            Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+
+    void recordCreation(ClassLoader loader) {
+        createdLoaders.add(loader);
+    }
+
     void addLoader(ClassLoader loader) {
         loaders.add(new WeakReference<>(loader));
     }
 
-    /** Returns whether the node may create another class loader. It runs a garbage collection before it returns false. */
+    /** Returns whether the node may create another class loader. It runs a garbage collection before it refuses one for the heap. */
     synchronized boolean admitLoader() {
+        if (!createdLoaders.isEmpty() && hasRegistrations()) {
+            return false;
+        }
         if (!hasCapacity()) {
             System.gc();
         }
         return hasCapacity();
+    }
+
+    /** Another copy of a jar would get the security provider of the first one, or fail to register its MBean. */
+    private boolean hasRegistrations() {
+        MBeanServer server = ManagementFactory.getPlatformMBeanServer();
+        return Stream.concat(
+                        Stream.of(Security.getProviders())
+                                .map(provider -> provider.getClass().getClassLoader()),
+                        server.queryNames(null, null).stream().map(name -> findClassLoader(server, name)))
+                .anyMatch(loader -> loader != null && createdLoaders.contains(loader));
+    }
+
+    private static @Nullable ClassLoader findClassLoader(MBeanServer server, ObjectName name) {
+        try {
+            return server.getClassLoaderFor(name);
+        } catch (InstanceNotFoundException _) {
+            return null;
+        }
     }
 
     private boolean hasCapacity() {

@@ -69,6 +69,9 @@ final class ProcedureLoader {
     Map<String, Procedure> loadProcedures() throws IOException {
         ClassLoader loader = Procedures.createClassLoader(jars);
         lastClassLoader = new WeakReference<>(loader);
+        if (!jars.isEmpty()) {
+            discardedLoaders.recordCreation(loader);
+        }
         try {
             Map<String, Procedure> procedures = Procedures.loadProcedures(loader);
             publishProcedures(loader, procedures);

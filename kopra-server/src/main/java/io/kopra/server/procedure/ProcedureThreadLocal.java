@@ -3,7 +3,6 @@ package io.kopra.server.procedure;
 import com.google.common.collect.MapMaker;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +11,16 @@ import org.jspecify.annotations.Nullable;
  * the node holds would keep its class loader in the heap.
  */
 public class ProcedureThreadLocal<T> extends ThreadLocal<@Nullable T> {
-    private final Map<Thread, Optional<T>> valuesByThread =
+    /** A thread's values are those of its present generation. */
+    private static final ThreadLocal<Generation> GENERATION = ThreadLocal.withInitial(Generation::new);
+
+    private static final class Generation {
+        boolean endsWithCall;
+    }
+
+    private record Value<T>(@Nullable T content, Generation generation) {}
+
+    private final Map<Thread, Value<T>> valuesByThread =
             new MapMaker().weakKeys().makeMap();
 
     /** The size at which the values of terminated threads are next removed. Doubling it amortizes the scan. */
@@ -28,14 +36,26 @@ public class ProcedureThreadLocal<T> extends ThreadLocal<@Nullable T> {
         };
     }
 
+    /** Makes the thread's next call start with initial values, because the node has thrown into this one. */
+    static void discardValuesAfterCall() {
+        GENERATION.get().endsWithCall = true;
+    }
+
+    static void startCall() {
+        if (GENERATION.get().endsWithCall) {
+            GENERATION.remove();
+        }
+    }
+
     @Override
     public @Nullable T get() {
         Thread thread = Thread.currentThread();
-        if (!valuesByThread.containsKey(thread)) {
+        Value<T> value = valuesByThread.get(thread);
+        if (value == null || !value.generation().equals(GENERATION.get())) {
             // initialValue may use this object, so it must not run inside computeIfAbsent.
             putValue(initialValue());
         }
-        return Objects.requireNonNull(valuesByThread.get(thread)).orElse(null);
+        return Objects.requireNonNull(valuesByThread.get(thread)).content();
     }
 
     @Override
@@ -49,7 +69,7 @@ public class ProcedureThreadLocal<T> extends ThreadLocal<@Nullable T> {
     }
 
     private void putValue(@Nullable T value) {
-        if (valuesByThread.put(Thread.currentThread(), Optional.ofNullable(value)) == null
+        if (valuesByThread.put(Thread.currentThread(), new Value<>(value, GENERATION.get())) == null
                 && valuesByThread.size() >= cleanupSize) {
             // A value that refers to its thread keeps the weak key reachable.
             valuesByThread.keySet().removeIf(thread -> !thread.isAlive());

@@ -284,6 +284,7 @@ public final class Procedures implements Closeable {
     static ByteString executeProcedure(Procedure procedure, Transaction transaction, ByteString argument) {
         ClassLoader previousLoader = replaceContextLoader(procedure.getClass().getClassLoader());
         CriticalSections.resetLockCount();
+        ProcedureThreadLocal.startCall();
         ClassLoadingActivity.getCurrentActivity().resetDepth();
         try {
             return OwnedTransaction.executeCall(procedure, transaction, argument);

@@ -375,6 +375,7 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
             return read.get();
         } catch (LargeJobException e) {
             restartCause = e;
+            ProcedureThreadLocal.discardValuesAfterCall();
             // This is routine under load, and any read may throw. Only shared state that is being changed is at risk.
             if (instances != null && CriticalSections.isInCriticalSection()) {
                 discardInstances("A call had to wait for memory while it held a lock");

@@ -22,6 +22,7 @@ import io.kopra.core.transaction.ProcedureAbortedException;
 import io.kopra.server.reactor.SystemThreadClock;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.security.Security;
@@ -32,6 +33,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.management.JMException;
+import javax.management.MBeanServer;
+import javax.management.ObjectName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -69,7 +73,11 @@ class CallIsolationTest {
     }
 
     @AfterEach
-    void stopChildProcesses() throws IOException {
+    void stopChildProcesses() throws IOException, JMException {
+        MBeanServer server = ManagementFactory.getPlatformMBeanServer();
+        for (ObjectName name : server.queryNames(new ObjectName(StatefulProcedure.MBEAN_NAME), null)) {
+            server.unregisterMBean(name);
+        }
         readReleased.countDown();
         Security.removeProvider(StatefulProcedure.NAME);
         procedures.close();
@@ -173,6 +181,30 @@ class CallIsolationTest {
 
         assertThat(executeCall("", isSuspected)).isEqualTo(new Result(pid, 1));
         assertThat(procedure.getReservedReadBytes()).isZero();
+    }
+
+    @Test
+    void discardsTheThreadLocalValuesOfACallThatMustWaitForMemory() {
+        assertThatThrownBy(() ->
+                        executeCall("read-with-thread-local", new CallControl(false), CallIsolationTest::refuseRead))
+                .isInstanceOf(LargeJobException.class);
+
+        assertThat(executeCall("read-with-thread-local", false).pid()).isEqualTo(OWN_PID);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"use-provider", "register-mbean"})
+    void runsAVersionInAChildProcessWhileTheJdkHasAnObjectOfAnother(String action) throws Exception {
+        assertThat(executeCall(action, false).pid()).isEqualTo(OWN_PID);
+
+        try (Procedures version = procedures.loadVersion(jars, directory.resolve("second"), true)) {
+            procedure = getProcedure(version);
+
+            assertThat(executeCall(action, false).pid()).isNotEqualTo(OWN_PID);
+            waitUntil(
+                    "the node reports the cause",
+                    () -> version.findProblem().orElse("").contains("registered an object"));
+        }
     }
 
     @Test

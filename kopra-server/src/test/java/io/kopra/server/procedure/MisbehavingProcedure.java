@@ -89,6 +89,7 @@ public final class MisbehavingProcedure implements Procedure {
                 Runtime.class.getMethod("halt", int.class).invoke(Runtime.getRuntime(), 143);
             case "cancel-timer" -> transaction.cancelCall(Key.fromText("timer"));
             case "allocate-array" -> retained.add(new long[1 << 30]);
+            case "allocate-in-jdk" -> retained.add(ByteBuffer.allocate(Integer.MAX_VALUE));
             case "allocate-matrix" -> retained.add(new int[4096][4096]);
             case "allocate-empty-rows" -> retained.add(new long[2048][2048][0][]);
             case "allocate-negative-rows" -> retained.add(new int[1 << 24][-1]);

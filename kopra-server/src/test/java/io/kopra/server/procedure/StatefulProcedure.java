@@ -8,6 +8,7 @@ import io.kopra.api.Key;
 import io.kopra.api.Procedure;
 import io.kopra.api.Transaction;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.Provider;
@@ -19,6 +20,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import javax.management.JMException;
+import javax.management.ObjectName;
 
 /** Keeps state between calls. It does what its argument names, and returns the id of its process and the size of its table. */
 public final class StatefulProcedure implements Procedure {
@@ -27,6 +30,7 @@ public final class StatefulProcedure implements Procedure {
 
     private static final Key KEY = Key.fromText("key");
     private static final ThreadLocal<Object> PLAIN_LOCAL = new ThreadLocal<>();
+    static final String MBEAN_NAME = "io.kopra.test:type=JarState";
     private static final ThreadLocal<Object> SUPPLIED_LOCAL = ThreadLocal.withInitial(StatefulProcedure::new);
     private static final ThreadLocal<Object> SUBCLASS_LOCAL = new SubclassLocal();
 
@@ -62,6 +66,10 @@ public final class StatefulProcedure implements Procedure {
 
         private FailingInitializer() {}
     }
+
+    public interface JarStateMBean {}
+
+    static final class JarState implements JarStateMBean {}
 
     static final class JarProvider extends Provider {
         private static final long serialVersionUID = 1L;
@@ -103,6 +111,14 @@ public final class StatefulProcedure implements Procedure {
             throw new IllegalStateException(e);
         }
         return ByteString.copyFromUtf8(ProcessHandle.current().pid() + " " + table.size());
+    }
+
+    private static void registerMBean() {
+        try {
+            ManagementFactory.getPlatformMBeanServer().registerMBean(new JarState(), new ObjectName(MBEAN_NAME));
+        } catch (JMException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private void runAction(Transaction transaction, String action) throws InterruptedException {
@@ -149,6 +165,15 @@ public final class StatefulProcedure implements Procedure {
                 if (!(Security.getProvider(NAME) instanceof JarProvider)) {
                     throw new IllegalStateException("The JDK has the provider of another class loader");
                 }
+            }
+            case "register-mbean" -> registerMBean();
+            case "read-with-thread-local" -> {
+                if (PLAIN_LOCAL.get() != null) {
+                    throw new IllegalStateException("The thread has the value of an unfinished call");
+                }
+                PLAIN_LOCAL.set(this);
+                transaction.getValue(KEY);
+                PLAIN_LOCAL.remove();
             }
             case "read" -> transaction.getValue(KEY);
             case "use-thread-locals" -> {

@@ -24,6 +24,7 @@ import io.kopra.core.transaction.CallControl;
 import io.kopra.core.transaction.ControlledProcedure;
 import io.kopra.core.transaction.IsolationRequiredException;
 import io.kopra.core.transaction.ProcedureAbortedException;
+import io.kopra.junit.KnownBug;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -172,6 +173,15 @@ class SupervisedProcedureTest {
     void stopsACallThatAllocatesTooMuchAndReturnsItsShare(String action) {
         assertThatThrownBy(() -> executeCall(action, false)).isInstanceOf(IsolationRequiredException.class);
         assertThat(LIMITS.getAllocatedBytes()).isZero();
+    }
+
+    /** The JVM refuses this size without filling the heap. */
+    @Test
+    @KnownBug(name = "procedure_ends_node", failure = "the stop before the allocation")
+    void stopsACallBeforeALargeAllocationInsideTheJdk() {
+        assertThatThrownBy(() -> executeCall("allocate-in-jdk", false))
+                .as("the stop before the allocation")
+                .isInstanceOf(IsolationRequiredException.class);
     }
 
     @Test

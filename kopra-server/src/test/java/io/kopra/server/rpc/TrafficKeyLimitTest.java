@@ -5,6 +5,7 @@ import static io.kopra.server.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusException;
@@ -12,7 +13,12 @@ import io.kopra.api.proto.KopraGrpc;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
 import io.kopra.api.proto.StreamKind;
+import io.kopra.api.proto.Writes;
+import io.kopra.client.ClientConfig;
+import io.kopra.client.KopraClient;
+import io.kopra.client.config.TlsFiles;
 import io.kopra.client.transport.ClientProtocol;
+import io.kopra.core.proto.Call;
 import io.kopra.junit.TestPorts;
 import io.kopra.server.StubServer;
 import io.kopra.server.TestStream;
@@ -45,6 +51,7 @@ class TrafficKeyLimitTest {
             RequestBatch.newBuilder().addRequests(REQUEST).build();
 
     private StubServer server;
+    private TlsFiles clientFiles;
     private SslContext clientContext;
 
     @BeforeEach
@@ -52,7 +59,8 @@ class TrafficKeyLimitTest {
         CertificateAuthority authority = CertificateAuthority.createAuthority(directory, VALIDITY);
         NodeTls tls =
                 new NodeTls(authority.issueNodeCertificate("a1", List.of("127.0.0.1"), VALIDITY), "127.0.0.1:7400");
-        clientContext = authority.issueClientCertificate("client", "", VALIDITY).createClientContext();
+        clientFiles = authority.issueClientCertificate("client", "", VALIDITY);
+        clientContext = clientFiles.createClientContext();
         server = new StubServer(
                 TestPorts.reserveAddress(),
                 tls::getServerContext,
@@ -74,6 +82,25 @@ class TrafficKeyLimitTest {
         stream.sendData(BATCH);
 
         assertThat(stream.awaitCloseCause()).contains("new TLS traffic keys");
+    }
+
+    @Test
+    void javaClientConnectsAgainWithoutAFailedCommit() {
+        Writes.Builder writes = Writes.newBuilder();
+        writes.addMutationsBuilder()
+                .getPutBuilder()
+                .setKey(ByteString.copyFromUtf8("key"))
+                .setValue(ByteString.copyFrom(new byte[MAX_TRANSFERRED_BYTES / 10]));
+        ClientConfig config = server.prepareClient(clientFiles);
+
+        try (KopraClient client = new KopraClient(config)) {
+            for (int index = 0; index < 30; index++) {
+                client.commitWrites("group", writes.build(), Duration.ofSeconds(30))
+                        .requireCommitted();
+            }
+        }
+
+        assertThat(server.calls.stream().map(Call::getConnectionId).distinct()).hasSizeGreaterThan(2);
     }
 
     @Test

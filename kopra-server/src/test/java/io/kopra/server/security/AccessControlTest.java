@@ -23,15 +23,20 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.RevokedKey;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.StreamKind;
+import io.kopra.api.proto.Writes;
 import io.kopra.client.AdminClient;
 import io.kopra.client.ClientConfig;
+import io.kopra.client.CommitOutcome;
+import io.kopra.client.KopraClient;
 import io.kopra.client.config.PemFiles;
 import io.kopra.client.config.TlsFiles;
 import io.kopra.client.transport.ClientProtocol;
 import io.kopra.core.environment.Network;
 import io.kopra.core.proto.Call;
+import io.kopra.junit.KnownBug;
 import io.kopra.junit.TestPorts;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;
@@ -54,6 +59,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -115,6 +121,27 @@ class AccessControlTest {
                         .addRequests(Request.getDefaultInstance())
                         .build());
         assertThat(takeNext(server.calls).getNeedsRefusalRecord()).isFalse();
+    }
+
+    @Test
+    @KnownBug(name = "clients_accept_revoked_node", failure = "the commits through the revoked node")
+    void clientStopsUsingANodeWhoseKeyItsShardMapRevokes() throws Exception {
+        server.shardMap = server.shardMap.toBuilder()
+                .addRevokedKeys(RevokedKey.newBuilder().setKeyHash(tls.getKeyHash()))
+                .build();
+        TlsFiles files = authority.issueClientCertificate("client", "", ONE_DAY);
+        ClientConfig config = server.prepareClient(files);
+
+        try (KopraClient client = new KopraClient(config)) {
+            // The first response makes the client fetch the map, ahead of the later commits on that connection.
+            assertThat(IntStream.range(0, 5)
+                            .mapToObj(_ ->
+                                    client.commitWrites("group", Writes.getDefaultInstance(), Duration.ofSeconds(10)))
+                            .toList()
+                            .getLast())
+                    .as("the commits through the revoked node")
+                    .isNotInstanceOf(CommitOutcome.Committed.class);
+        }
     }
 
     @Test

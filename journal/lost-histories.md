@@ -172,7 +172,7 @@ since it kept no record of a member of its own site. The other two were a majori
 
 A joiner now records the former voter's progress too, so every member of the majority that it counted sets its data aside, and the shard needs `node recover`.
 If the map was rolled back as well, the former voter does not contact the joiner. It sets its data aside when the lost map returns, as it already did after a finished move.
-`formerVoterThatAJoinerHasCountedSetsItsOldDataAside` has both cases.
+`formerVoterThatAJoinerHasCountedStopsVotingWithItsOldData` has both cases.
 
 This has a cost. A former voter used to survive such a rollback, and the recovery saved its later commits as a fork. They are now in `set-aside/`.
 With many shards, one of them has nearly always finished its move, which had the same result.

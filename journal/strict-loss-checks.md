@@ -68,6 +68,14 @@ Since [every disk is compared before its discard](bugs/detected_rollback_makes_n
 Take a tail whose entry a rollback has taken from the other voters, and one whose proposal has failed. Every disk is the same in both runs, so a node that saved the first would report a loss after ordinary elections.
 Runs that start before cluster version 3 keep the three exemptions below, since the fixes need that version. So does the system group, whose maps have their own checks; `select-map` excuses its earlier entries.
 
+Ending the exemptions showed three errors of the checks, which now permit these losses. A lost commit must still be in a saved copy.
+
+| Seed or test | Rule |
+|---|---|
+| 79000238, 79000414 | An old disk that leaves its shards to a majority which no peer contradicts is no survivor. That majority may have been rolled back too, which no node can know |
+| 78000178 | A forced start also counts the joining members, whose stable position can show that rows are lost |
+| `CutoverRollbackScenarioTest` | After `select-map`, a joiner of the selected map may hold the side of a fork that is kept |
+
 `-Dkopra.countsAllDisks=true` used to end those three, each for a bug that was then open.
 With it, 8 of 200 runs with a loss failed after most fixes of this release, and with the learner's patch (from 73000000), and 1 of those also without it. CI has about 40 such runs.
 

@@ -10,6 +10,6 @@
 
 **Rejected.** Listing every branch. The map is one value, and is sent to every node.
 
-**Cost.** A node that has missed 256 branches and a change of the layout needs `select-map`, also if it is only behind.
+**Cost.** A node that has missed 256 branches is rebuilt, also if it is only behind. If the layout has changed, that needs `select-map`.
 
 **Test.** `MapConflictsTest.conflictingMapStillConflictsWhenItsAncestorIsNoLongerRecorded`.

@@ -2,7 +2,9 @@ package io.kopra.core.fork;
 
 import io.kopra.api.HistoryIds;
 import io.kopra.core.model.Ballots;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.HistoryPoints;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.paxos.Learner;
 import io.kopra.core.proto.Ballot;
@@ -113,7 +115,10 @@ public final class ForkResolver {
      * the only copy of its side. It counts only after a comparison with its sender. The witness's own query replaces a dropped notice.
      */
     private boolean admitWithoutHistory(Replica replica, int site, ReplicaMessage message) {
-        if (!isRetainingWitness(replica)) {
+        // Earlier releases answer no probe for the system group.
+        if (!isRetainingWitness(replica)
+                || (ShardRecords.isSystemGroup(replica.getGroupId())
+                        && !runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7))) {
             return true;
         }
         Ballot ballot = switch (message) {

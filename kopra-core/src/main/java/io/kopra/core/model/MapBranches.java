@@ -117,7 +117,8 @@ public final class MapBranches {
                 return version <= branch.getLastVersion();
             }
         }
-        return false;
+        // An empty node has version 0, and every map descends from the first.
+        return version <= 1;
     }
 
     /** Returns whether {@code next} takes a shard from the member, which has voted there in a generation of another branch. */

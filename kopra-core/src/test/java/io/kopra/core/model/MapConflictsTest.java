@@ -71,6 +71,7 @@ class MapConflictsTest {
         for (int count = 0; count < MapBranches.MAX_EARLIER_BRANCHES + 2; count++) {
             latest = createBranch(latest);
             assertThat(MapConflicts.haveConflict(latest, other)).isTrue();
+            assertThat(MapBranches.descendsFrom(latest, FIRST_MAP)).isTrue();
         }
         assertThat(latest.getEarlierBranchesCount()).isEqualTo(MapBranches.MAX_EARLIER_BRANCHES);
     }

@@ -108,6 +108,9 @@ class DiskDiscardScenarioTest {
 
         machines.forEach(machine -> machine.cutPower().run());
         restoreNewerDisk.run();
+        script.runFor(LEASE_NANOS / 2);
+        assertThat(List.of(A, B, C))
+                .noneMatch(site -> getStatus(site).getWaitingReason().contains("force-start"));
         script.runFor(5 * LEASE_NANOS);
 
         forked.assertLostCommitsAreSaved(GROUP_ID);

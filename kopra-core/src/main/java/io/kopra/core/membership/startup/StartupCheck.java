@@ -73,6 +73,9 @@ public final class StartupCheck {
     /** The members whose report of a loss an operator has overruled. */
     private final Set<Integer> overruledIds = new HashSet<>();
 
+    /** The members whose latest query says that their own disk was rolled back. */
+    private final Set<Integer> rolledBackIds = new HashSet<>();
+
     /** A peer's proof that this disk is behind, while the other voters cannot rebuild it. */
     private @Nullable String provenLoss;
 
@@ -209,9 +212,13 @@ public final class StartupCheck {
                     + " Put the latest data back, or run `kopra node force-start`";
         } else if (isFinished) {
             return "It saves its new incarnation";
+        } else if (provenLoss != null && canBeRebuilt()) {
+            return provenLoss + ". It tells its peers of that, and is then rebuilt";
         } else if (provenLoss != null) {
             return provenLoss + ". It keeps its old data, because no intact majority of the other voters answers. Start"
                     + " those, put its latest data back, or run `kopra node force-start` to go on from all that the disks hold";
+        } else if (!listContradictingNames().isEmpty() && rolledBackIds.containsAll(contradictions.getMemberIds())) {
+            return "It waits for %s, whose disks were rolled back".formatted(listContradictingNames());
         } else if (!listContradictingNames().isEmpty()) {
             return ("Its disk and those of %s contradict each other, and both sides keep their data. Start the other voters,"
                             + " or run `kopra node force-start` on the nodes whose data is to be kept")
@@ -242,6 +249,7 @@ public final class StartupCheck {
             // The lost members cannot rebuild an old disk, and it may have rows that no other survivor has.
             if (provenLoss != null
                     && !isFinished
+                    && !canBeRebuilt()
                     && storedShards.stream()
                             .anyMatch(shard -> ShardRecords.countSources(shard, memberIds::contains) > 0)) {
                 forceStart(List.of());
@@ -362,7 +370,11 @@ public final class StartupCheck {
             Handshake handshake = message.getHandshake();
             if (handshake.hasProgressQuery()) {
                 ProgressQuery query = handshake.getProgressQuery();
+                if (query.getRunId() != 0) {
+                    rolledBackIds.remove(query.getMemberId());
+                }
                 if (query.getIsRolledBack()) {
+                    rolledBackIds.add(query.getMemberId());
                     nodeRecord = nodeRecord.toBuilder()
                             .setPeerRollbackMillis(runtime.environment().clock().getWallMillis())
                             .build();
@@ -424,21 +436,24 @@ public final class StartupCheck {
         }
     }
 
-    /** Returns whether the other sources can rebuild this disk. Before cluster version 3, no peer's proof can be overruled. */
+    /** Before cluster version 3, no peer's proof can be overruled. */
     private boolean mustSetDataAside() {
         if (!runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)) {
             return true;
         }
         // The peers must first hear of the rollback. Those that have served with this node may be about to get a proof
         // too.
-        return runtime.getNowNanos() - proofNanos >= runtime.intervals().leaseNanos()
-                && storedShards.stream()
-                        .filter(shard -> ShardRecords.getSourceId(shard, nodeRecord.getSite()) == getMemberId())
-                        .allMatch(shard -> ShardRecords.countIntactSources(
-                                        shard,
-                                        id -> reports.hasPassedCheck(id)
-                                                || contradictions.getMemberIds().contains(id))
-                                >= ShardRecords.getMajority(shard));
+        return runtime.getNowNanos() - proofNanos >= runtime.intervals().leaseNanos() && canBeRebuilt();
+    }
+
+    private boolean canBeRebuilt() {
+        return storedShards.stream()
+                .filter(shard -> ShardRecords.getSourceId(shard, nodeRecord.getSite()) == getMemberId())
+                .allMatch(shard -> ShardRecords.countIntactSources(
+                                shard,
+                                id -> reports.hasPassedCheck(id)
+                                        || contradictions.getMemberIds().contains(id))
+                        >= ShardRecords.getMajority(shard));
     }
 
     private List<String> listContradictingNames() {

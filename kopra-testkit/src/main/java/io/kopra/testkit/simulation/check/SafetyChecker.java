@@ -340,6 +340,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             recordDestruction(memberId, replicasBefore);
             restoreTerms.run();
             durableMaps.put(memberId, new TreeMap<>(maps));
+            // No node saves the maps of a lost branch.
+            replicasBefore.remove(ShardRecords.SYSTEM_GROUP_ID);
             replicasBefore.forEach((groupId, replicas) -> getChecks(groupId)
                     .discards
                     .recordReturnedDisk(

@@ -153,6 +153,16 @@ class ResponseTest extends ServerFixture {
     }
 
     @Test
+    void storesAndSearchesAMessageWithoutParsingItsWholeHeader() throws IOException {
+        String message = "A: first\r\nB: " + "x".repeat(2 << 20) + "\r\nC: last\r\n\r\ntext";
+        client.appendMessage("INBOX", message);
+        assertThat(client.requireOk("FETCH 4 (BODY[] BODY[HEADER.FIELDS (C)])")).contains(message, "{11}C: last");
+        for (String key : List.of("HEADER A first", "BODY text", "TEXT last")) {
+            assertThat(client.requireOk("SEARCH " + key)).as(key).contains("* SEARCH 4\n");
+        }
+    }
+
+    @Test
     void convertsALatin1SubjectToUtf8() throws IOException {
         client.appendMessage("INBOX", "Subject: ü\r\n\r\n");
         assertThat(client.readStrings("FETCH 4 ENVELOPE")).containsExactly("=?UTF-8?B?w7w=?=");

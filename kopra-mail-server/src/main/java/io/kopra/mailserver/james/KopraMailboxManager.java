@@ -3,9 +3,7 @@ package io.kopra.mailserver.james;
 import com.google.protobuf.ByteString;
 import io.kopra.mailserver.account.SessionAccounts;
 import jakarta.mail.Flags;
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Clock;
 import java.util.EnumSet;
 import java.util.List;
@@ -138,11 +136,18 @@ public final class KopraMailboxManager extends StoreMailboxManager {
     }
 
     private StoreMessageManager createMessageManager(Mailbox mailbox, ParsedMessageStore store) {
-        MessageStorer storer = (_, internalDate, size, _, content, flags, properties, _, _, header) -> {
+        MessageStorer storer = (_, internalDate, size, _, parsedContent, flags, properties, _, _, header) -> {
             MessageId messageId = getMessageIdFactory().generate();
             // A stored \Recent would make SELECT a write. IMAP4rev2 has dropped the flag.
             flags.remove(Flags.Flag.RECENT);
-            int headerBytes = countHeaderBytes(content);
+            Content content =
+                    parsedContent instanceof HeaderLimit.ParsedContent(Content original) ? original : parsedContent;
+            int headerBytes;
+            try {
+                headerBytes = HeaderLimit.countHeaderBytes(content);
+            } catch (IOException exception) {
+                throw new MailboxException("Cannot read the message", exception);
+            }
             MailboxMessage message = new MessageFactory.StoreMessageFactory()
                     .createMessage(
                             messageId,
@@ -172,6 +177,16 @@ public final class KopraMailboxManager extends StoreMailboxManager {
                 getPreDeletionHooks(),
                 storer) {
             @Override
+            public AppendResult appendMessage(AppendCommand command, MailboxSession session) throws MailboxException {
+                return super.appendMessage(HeaderLimit.limitCommand(command), session);
+            }
+
+            @Override
+            public Publisher<AppendResult> appendMessageReactive(AppendCommand command, MailboxSession session) {
+                return super.appendMessageReactive(HeaderLimit.limitCommand(command), session);
+            }
+
+            @Override
             public Flags getPermanentFlags(MailboxSession session) {
                 Flags flags = super.getPermanentFlags(session);
                 flags.add(Flags.Flag.USER);
@@ -188,24 +203,6 @@ public final class KopraMailboxManager extends StoreMailboxManager {
                 return super.getMessagesReactive(range, fetchGroup, session);
             }
         };
-    }
-
-    /** Includes the empty line. James's own count is wrong for LF line ends, and for a message with no header or no body. */
-    private static int countHeaderBytes(Content content) throws MailboxException {
-        try (InputStream input = new BufferedInputStream(content.getInputStream())) {
-            int byteCount = 0;
-            boolean isLineEmpty = true;
-            for (int value = input.read(); value >= 0; value = input.read()) {
-                byteCount++;
-                if (value == '\n' && isLineEmpty) {
-                    break;
-                }
-                isLineEmpty = value == '\n' || (value == '\r' && isLineEmpty);
-            }
-            return byteCount;
-        } catch (IOException exception) {
-            throw new MailboxException("Cannot read the message", exception);
-        }
     }
 
     private interface ParsedMessageStore {

@@ -25,7 +25,6 @@ import org.apache.james.mailbox.store.mail.MessageMapper;
 import org.apache.james.mailbox.store.mail.model.MailboxMessage;
 import org.apache.james.mailbox.store.search.MessageSearches;
 import org.apache.james.mailbox.store.search.SimpleMessageSearchIndex;
-import org.apache.james.mime4j.MimeException;
 import org.jspecify.annotations.Nullable;
 import reactor.core.publisher.Flux;
 
@@ -56,8 +55,8 @@ final class StreamingSearchIndex extends SimpleMessageSearchIndex {
         SearchQuery.Criterion criterion = SearchQuery.and(conjuncts);
         return mapper.findInMailboxReactive(
                         mailbox, computeUidSpan(conjuncts), computeFetchType(criterion), MessageMapper.UNLIMITED)
-                .filter(Throwing.<MailboxMessage>predicate(
-                                message -> matcher.isMatch(criterion, message, query.getRecentMessageUids()))
+                .filter(Throwing.<MailboxMessage>predicate(message -> matcher.isMatch(
+                                criterion, HeaderLimit.limitMessage(message), query.getRecentMessageUids()))
                         .sneakyThrow())
                 .map(MailboxMessage::getUid);
     }
@@ -76,10 +75,10 @@ final class StreamingSearchIndex extends SimpleMessageSearchIndex {
                         || (text.getType() != SearchQuery.Scope.BODY && text.getType() != SearchQuery.Scope.FULL)) {
                     return super.isMatch(criterion, message, recentUids);
                 }
-                try (InputStream content = message.getFullContent()) {
+                try {
                     return new TextSearch(text.getOperator().getValue(), text.getType() == SearchQuery.Scope.FULL)
-                            .matchesMessage(content);
-                } catch (IOException | MimeException exception) {
+                            .matchesMessage(message::getFullContent);
+                } catch (IOException exception) {
                     throw new MailboxException("Cannot search message " + message.getUid(), exception);
                 }
             }

@@ -8,6 +8,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.commons.io.function.IOSupplier;
 import org.apache.james.mime4j.MimeException;
 import org.apache.james.mime4j.codec.DecodeMonitor;
 import org.apache.james.mime4j.codec.DecoderUtil;
@@ -25,11 +26,11 @@ import org.jspecify.annotations.Nullable;
  * ends a part, and fails on an unknown charset or a long header.
  */
 final class TextSearch {
-    private static final MimeConfig NO_LIMITS = MimeConfig.custom()
+    private static final MimeConfig LIMITS = MimeConfig.custom()
             .setMaxContentLen(-1)
             .setMaxHeaderCount(-1)
-            .setMaxHeaderLen(-1)
-            .setMaxLineLen(-1)
+            .setMaxHeaderLen(HeaderLimit.MAX_HEADER_BYTES)
+            .setMaxLineLen(HeaderLimit.MAX_HEADER_BYTES)
             .build();
 
     /** Each level adds stack frames to a read. Deeper parts are searched without decoding. */
@@ -55,9 +56,19 @@ final class TextSearch {
         this.includesHeader = includesHeader;
     }
 
-    boolean matchesMessage(InputStream message) throws IOException, MimeException {
-        MimeTokenStream tokens =
-                new MimeTokenStream(NO_LIMITS, DecodeMonitor.SILENT, new DefaultBodyDescriptorBuilder());
+    /** A message with a field that is too long for the heap is searched without decoding, all headers included. */
+    boolean matchesMessage(IOSupplier<InputStream> message) throws IOException {
+        try (InputStream input = message.get()) {
+            return matchesParts(input);
+        } catch (MimeException _) {
+            try (InputStream input = message.get()) {
+                return matchesStream(input, StandardCharsets.UTF_8);
+            }
+        }
+    }
+
+    private boolean matchesParts(InputStream message) throws IOException, MimeException {
+        MimeTokenStream tokens = new MimeTokenStream(LIMITS, DecodeMonitor.SILENT, new DefaultBodyDescriptorBuilder());
         tokens.parse(message);
         int depth = 0;
         for (EntityState state = tokens.getState(); state != EntityState.T_END_OF_STREAM; state = tokens.next()) {

@@ -45,6 +45,6 @@ class TextSearchTest {
     }
 
     private static boolean matchesMessage(TextSearch search, String message) throws Exception {
-        return search.matchesMessage(new ByteArrayInputStream(message.getBytes(StandardCharsets.UTF_8)));
+        return search.matchesMessage(() -> new ByteArrayInputStream(message.getBytes(StandardCharsets.UTF_8)));
     }
 }

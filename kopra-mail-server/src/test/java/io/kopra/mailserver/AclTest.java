@@ -5,6 +5,7 @@ import static io.kopra.mailserver.ClientInterceptor.matchMethod;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.kopra.junit.KnownBug;
 import io.kopra.mailstore.proto.AccountCall;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -84,6 +85,17 @@ class AclTest extends ServerFixture {
 
         assertThat(bob.runImap("MOVE 1 INBOX")).startsWith("* BYE");
         assertMessageCounts(1, 1);
+    }
+
+    @Test
+    @KnownBug(name = "imap_command_is_partly_applied", failure = "the response to the MOVE")
+    void moveWhoseDeletionOverlapsARevocationLeavesNoCopy() throws IOException {
+        selectSharedFolder(ALL_RIGHTS);
+        interceptor.runBefore(
+                matchCall(AccountCall::hasExpungeMessages), () -> alice.requireOk("SETACL Team " + BOB + " lr"));
+
+        assertThat(bob.runImap("MOVE 1 INBOX")).as("the response to the MOVE").startsWith("t NO [NOPERM]");
+        assertMessageCounts(1, 0);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.kopra.backup.repository;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.BackupManifest;
@@ -9,6 +10,7 @@ import io.kopra.api.proto.PackRecord;
 import io.kopra.api.proto.PartitionIndex;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.storage.BackupException;
+import io.kopra.junit.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,6 +169,22 @@ class RetentionPolicyTest {
                                 () -> restoredIds.add(backupId)))
                         .isInstanceOf(BackupException.class));
         assertThat(restoredIds).isEmpty();
+    }
+
+    @Test
+    @KnownBug(name = "restore_lease_is_not_exclusive", failure = "the deletion during the restore")
+    void keepsABackupDuringARestoreThatCannotWriteTheRepository() {
+        BackupManifest manifest = startBackup("own", "01T00:00");
+        repository.finishBackup(manifest);
+        String backupId = manifest.getBackupId();
+        Repository readOnlyRepository = new Repository(new FailingStore(repository.store(), _ -> true, _ -> false));
+        Supplier<BackupDeleter.Result> delete = () -> new BackupDeleter(repository)
+                .deleteBackups(List.of(backupId), new RestoreLeases(repository)::runWithoutRestore);
+
+        assertThat(catchThrowable(() -> new RestoreLeases(readOnlyRepository)
+                        .callWithLease(backupId, List.of("group"), _ -> {}, delete)))
+                .as("the deletion during the restore")
+                .isInstanceOf(BackupException.class);
     }
 
     private BackupManifest startBackup(String clusterId, String dayAndTime) {

@@ -74,6 +74,37 @@ class KnownTransactionBugsTest {
                 .isLessThan(generationCount);
     }
 
+    @Test
+    @KnownBug(name = "k27_two_fast_clocks_raise_id_floor", failure = "the transaction records after the correction")
+    void idsExpireAfterTheClocksOfAClientAndALeaderWereAYearAhead() {
+        int writeCount = 2_000;
+        commitHourlyWrites(TestGroup.START_MILLIS + Duration.ofDays(365).toMillis(), 500);
+
+        commitHourlyWrites(TestGroup.START_MILLIS, writeCount);
+
+        assertThat(group.listStoredRows(RowSpace.TRANSACTION_IDS).size())
+                .as("the transaction records after the correction")
+                .isLessThan(writeCount / 2);
+    }
+
+    @Test
+    void idsExpireWithCorrectClocks() {
+        int writeCount = 2_000;
+
+        commitHourlyWrites(TestGroup.START_MILLIS, writeCount);
+
+        assertThat(group.listStoredRows(RowSpace.TRANSACTION_IDS)).hasSizeLessThan(writeCount / 2);
+    }
+
+    /** A client whose id is refused as too old dates it after the group's floor. */
+    private void commitHourlyWrites(long startMillis, int writeCount) {
+        for (int index = 0; index < writeCount; index++) {
+            group.wallMillis = startMillis + Duration.ofHours(index).toMillis();
+            long idMillis = Math.max(group.wallMillis, group.state.getTransactionFloorMillis());
+            commitCall(createCall(createPut("key", "").setTransactionId(TestCalls.createId(idMillis))));
+        }
+    }
+
     private void deleteSecretRow() {
         CommitRequest.Builder commit = createCommit();
         commit.getWritesBuilder().addMutationsBuilder().setDelete(SECRET_KEY.bytes());

@@ -6,6 +6,7 @@ import io.kopra.core.environment.MemoryAccount;
 import io.kopra.core.environment.MemoryPool;
 import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.model.NodeSettings.Capacity;
+import io.kopra.junit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,8 +27,8 @@ class UnsentFramesTest {
         }
     }
 
-    private final MemoryAccount account =
-            new MemoryPool(Capacity.computeForHeap(512 << 20)).getAccount(MemoryUse.UNSENT_FRAMES);
+    private final MemoryPool pool = new MemoryPool(Capacity.computeForHeap(512 << 20));
+    private final MemoryAccount account = pool.getAccount(MemoryUse.UNSENT_FRAMES);
     private long nowNanos;
     private final UnsentFrames frames = new UnsentFrames(account, () -> nowNanos);
     private final List<TestLink> slowLinks =
@@ -58,6 +59,35 @@ class UnsentFramesTest {
         nowNanos += Duration.ofSeconds(10).toNanos();
 
         assertThat(tryQueueFrame(recoveredLink)).isTrue();
+    }
+
+    @Test
+    @KnownBug(name = "slow_links_fill_frame_budget", failure = "the admission of the prompt link's frame")
+    void linksThatHaveJustBecomeSlowLeaveTheLastQuarterToAPromptOne() {
+        slowLinks.forEach(this::tryQueueFrame);
+        nowNanos += Duration.ofSeconds(5).toNanos();
+
+        assertThat(tryQueueFrame(new TestLink()))
+                .as("the admission of the prompt link's frame")
+                .isTrue();
+    }
+
+    @Test
+    @KnownBug(name = "pool_admits_one_item_more", failure = "the used bytes of the pool")
+    void framesDoNotOverdrawThePool() {
+        Stream.of(MemoryUse.values())
+                .filter(use -> use != MemoryUse.UNSENT_FRAMES)
+                .map(pool::getAccount)
+                .forEach(otherAccount -> otherAccount.setUsedBytes(otherAccount.getLimitBytes()));
+
+        slowLinks.forEach(this::tryQueueFrame);
+        frames.updateAccount();
+
+        assertThat(pool.listUsedBytes().values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum())
+                .as("the used bytes of the pool")
+                .isLessThanOrEqualTo(pool.getMaxBytes());
     }
 
     /** Each frame takes an eighth of the account. */

@@ -19,6 +19,7 @@ import io.kopra.core.transaction.CallControl;
 import io.kopra.core.transaction.ControlledProcedure;
 import io.kopra.core.transaction.IsolationRequiredException;
 import io.kopra.core.transaction.ProcedureAbortedException;
+import io.kopra.junit.KnownBug;
 import io.kopra.server.reactor.SystemThreadClock;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -190,6 +191,18 @@ class CallIsolationTest {
                 .isInstanceOf(LargeJobException.class);
 
         assertThat(executeCall("read-with-thread-local", false).pid()).isEqualTo(OWN_PID);
+    }
+
+    @Test
+    @KnownBug(name = "refused_read_leaves_procedure_state", failure = "the entries of the refused call")
+    void discardsTheUnsynchronizedStateOfACallThatMustWaitForMemory() {
+        assertThatThrownBy(() ->
+                        executeCall("read-with-temporary-entry", new CallControl(false), CallIsolationTest::refuseRead))
+                .isInstanceOf(LargeJobException.class);
+
+        assertThat(executeCall("", false).tableSize())
+                .as("the entries of the refused call")
+                .isZero();
     }
 
     @ParameterizedTest

@@ -19,9 +19,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Increments a counter, does what its argument names, and returns the id of its process. It has no nested class. */
@@ -101,6 +103,7 @@ public final class MisbehavingProcedure implements Procedure {
                 retained.add(Stream.iterate(new MisbehavingProcedure(), MisbehavingProcedure::getSelf)
                         .limit(10_000_000)
                         .collect(Collectors.toList()));
+            case "allocate-in-parallel-stream" -> retained.add(allocateInParallelStream());
             case "spin-in-callback" -> retained.add(Stream.generate(() -> "").anyMatch(text -> text == null));
             case "allocate-in-library" -> retained.add(ByteBuffer.allocate(1 << 30));
             case "allocate-repeatedly" -> {
@@ -156,6 +159,23 @@ public final class MisbehavingProcedure implements Procedure {
             }
             default -> {}
         }
+    }
+
+    /** Only another thread allocates, and the caller's element waits for it. */
+    private static List<long[]> allocateInParallelStream() {
+        Thread caller = Thread.currentThread();
+        CompletableFuture<Boolean> otherThreadStart = new CompletableFuture<>();
+        return IntStream.range(0, 2)
+                .parallel()
+                .mapToObj(_ -> {
+                    if (Thread.currentThread().equals(caller)) {
+                        otherThreadStart.join();
+                        return new long[0];
+                    }
+                    otherThreadStart.complete(true);
+                    return new long[8 << 20];
+                })
+                .toList();
     }
 
     private static Object createTree(int depth, boolean hasArrays) {

@@ -175,6 +175,11 @@ public final class StatefulProcedure implements Procedure {
                 transaction.getValue(KEY);
                 PLAIN_LOCAL.remove();
             }
+            case "read-with-temporary-entry" -> {
+                table.add(0);
+                transaction.getValue(KEY);
+                table.clear();
+            }
             case "read" -> transaction.getValue(KEY);
             case "use-thread-locals" -> {
                 PLAIN_LOCAL.set(this);

@@ -185,6 +185,14 @@ class SupervisedProcedureTest {
     }
 
     @Test
+    @KnownBug(name = "procedure_ends_node", failure = "the stop of the parallel stream")
+    void stopsACallWhoseParallelStreamAllocatesTooMuch() {
+        assertThat(catchThrowable(() -> executeCall("allocate-in-parallel-stream", false)))
+                .as("the stop of the parallel stream")
+                .isInstanceOf(IsolationRequiredException.class);
+    }
+
+    @Test
     void stopsARecursionThatAllocatesTooManyObjects() {
         assertThat(catchThrowable(() -> executeCall("allocate-objects-recursively", false)))
                 .as("the failure of the recursive call")

@@ -11,6 +11,7 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.PrepareErasureRequest;
 import io.kopra.api.proto.SetPlacement;
 import io.kopra.core.erasure.ErasureSweeper;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
@@ -151,6 +152,22 @@ class DeadLetterScenarioTest {
 
         assertThat(eraseResults()).get().asString().contains("dead letters", "receiver");
         assertThat(listCountsBySite().getFirst()).isEqualTo(1);
+    }
+
+    @Test
+    @KnownBug(name = "dead_letters_keep_deleted_senders_data", failure = "the dead letters of the live receiver")
+    void erasureDiscardsADeletedGroupsMessageAtALiveReceiver() {
+        List<String> receiverIds = List.of("receiver");
+        createDeadLetters(receiverIds);
+        script.commitWrites(A, receiverIds, 1);
+        commitToGroups(List.of(GROUP_ID), DELETION);
+
+        Optional<String> failure = eraseResults();
+
+        assertThat(listCountsBySite().getFirst())
+                .as("the dead letters of the live receiver")
+                .isZero();
+        assertThat(failure).isEmpty();
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -74,6 +75,17 @@ class ExhaustedDiskScenarioTest {
             }
         }
         fail("No delete was refused");
+    }
+
+    @Test
+    @KnownBug(name = "deletes_without_space_fail_reads", failure = "failed after its own large delete")
+    void servesCurrentReadsOfAGroupWhoseDeleteExceedsTheWal() {
+        exhaustDisks();
+
+        submitDeleteAboveSegmentSize(GROUP_ID);
+        script.runFor(2 * LEASE_NANOS);
+
+        assertReadSucceeds(GROUP_ID, "after its own large delete");
     }
 
     private void exhaustDisks() {

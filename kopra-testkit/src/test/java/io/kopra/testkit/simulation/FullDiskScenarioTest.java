@@ -184,6 +184,19 @@ class FullDiskScenarioTest {
         assertThat(restartsMoveAfterFullDisk(/* storedBytes= */ 10)).isTrue();
     }
 
+    @Test
+    @KnownBug(name = "move_refills_small_disk", failure = "whether the move has started again")
+    void moveThatHasFilledItsTargetIsNotRepeatedByAnotherController() {
+        assertThat(restartsMoveAfterFullDisk(/* storedBytes= */ 900)).isFalse();
+
+        List.of(A, B, C, D, E)
+                .forEach(site -> script.getMachine(site).killProcess().run());
+
+        assertThat(script.cluster.getScheduler().runUntil(this::hasTargetCopy, 30 * LEASE_NANOS))
+                .as("whether the move has started again")
+                .isFalse();
+    }
+
     /** The new node has 1,000 free bytes, and its disk becomes full when it has {@code storedBytes} of the group's shard. */
     private boolean restartsMoveAfterFullDisk(long storedBytes) {
         script.commitWrite(A);

@@ -24,6 +24,7 @@ import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import io.kopra.testkit.simulation.workload.Ledger;
@@ -152,6 +153,44 @@ class HistoryIdScenarioTest {
         assertThat(laterRead.getError().getCode()).isEqualTo(ErrorCode.NO_MAJORITY);
         heal.run();
         script.auditCluster();
+    }
+
+    @Test
+    @KnownBug(name = "reset_token_reverts_at_isolated_reader", failure = "the reset token of the later read")
+    void resetTokenOfASnapshotReadDoesNotRevertAtAnIsolatedReader() {
+        script.makeReader(GROUP_ID, B);
+        Runnable _ = script.isolateSites(B);
+        script.getMachine(A)
+                .changeMembership(
+                        MembershipChange.newBuilder().setDeclareRollback(true).build(), _ -> {});
+        List<PendingResponse> snapshotReads = new ArrayList<>();
+        while (!hasNewResetToken(snapshotReads)) {
+            assertThat(snapshotReads).hasSizeLessThan(1_000);
+            snapshotReads.add(script.submit(A, createSnapshotRead()));
+            script.submit(B, script.createRead(GROUP_ID));
+            script.runFor(ROUND_TRIP_NANOS / 9);
+        }
+
+        Response laterRead = script.submit(B, script.createRead(GROUP_ID)).awaitResponse();
+
+        assertThat(laterRead)
+                .as("the reset token of the later read")
+                .matches(read -> read.hasError() || read.getResetToken() != 0);
+    }
+
+    @Test
+    @KnownBug(name = "positions_fall_and_repeat", failure = "the read of at least the lost position")
+    void readOfAtLeastALostPositionReturnsNoStateWithoutItsCommit() {
+        List<Runnable> restarts = stopSites(ALL_SITES);
+        List<MachineData.Backup> backups = createBackups(ALL_SITES);
+        restarts.forEach(Runnable::run);
+        Response lostCommit = commitLostWrites();
+        restoreBackups(ALL_SITES, backups, false);
+        script.commitWrites(A, List.of(GROUP_ID), 2);
+
+        assertThat(readAtLeast(A, lostCommit.getPosition()).hasError())
+                .as("the read of at least the lost position")
+                .isTrue();
     }
 
     /** Unless the group is idle, the first power loss leaves the write in a tail. */

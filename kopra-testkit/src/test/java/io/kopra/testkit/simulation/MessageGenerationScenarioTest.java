@@ -5,15 +5,20 @@ import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.Key;
+import io.kopra.api.TimerChanges;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.Request;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
+import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -107,6 +112,27 @@ class MessageGenerationScenarioTest {
         deliverResponses.run();
 
         assertThat(scenario.awaitAppliedCount()).isEqualTo(6);
+    }
+
+    /** The timer is in the sender's backup, and fires before its rollback. */
+    @Test
+    @KnownBug(name = "recovery_loses_or_repeats_messages", failure = "the applied messages after the rollback")
+    void appliesTheMessageOfATimerOnceAlthoughItsFiringIsLost() {
+        Scenario scenario = new Scenario(3);
+        ScriptedCluster script = scenario.script;
+        ActionRegistry registry = script.testbed.registry();
+        Instant now = Instant.ofEpochMilli(SimulatedClock.computeTrueWallMillis(script.cluster.getScheduler()));
+        Action schedule = registry.createTimerAction(TimerChanges.createSchedule(
+                Key.fromText("timer"),
+                now.plusNanos(15 * LEASE_NANOS),
+                new Action.Send(List.of(scenario.receiverId), registry.createAction(), true).encodeMessage()));
+        script.awaitSuccesses(List.of(script.execute(A, script.createWrite(scenario.senderId, schedule))));
+
+        scenario.rollBackSender(0).forEach(Runnable::run);
+
+        long appliedCount = scenario.awaitAppliedCount();
+        assertThat(appliedCount).isGreaterThan(LOST_MESSAGE_COUNT);
+        assertThat(appliedCount).as("the applied messages after the rollback").isEqualTo(LOST_MESSAGE_COUNT + 1);
     }
 
     private static final class Scenario {

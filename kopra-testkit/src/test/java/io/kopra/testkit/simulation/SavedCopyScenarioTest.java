@@ -23,6 +23,7 @@ import io.kopra.core.environment.Table;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.wire.Applied;
 import io.kopra.core.wire.StableNotice;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,7 +62,10 @@ class SavedCopyScenarioTest {
         script.runFor(4 * LEASE_NANOS);
 
         // The restored node may save the rejected side too.
-        assertThat(forked.listReportedCopies()).extracting(SavedCopy::getCause).containsOnly(SavedCopy.Cause.FORK);
+        assertThat(forked.listReportedCopies())
+                .hasSizeLessThanOrEqualTo(2)
+                .extracting(SavedCopy::getCause)
+                .containsOnly(SavedCopy.Cause.FORK);
         assertLostCommitsAreSaved();
     }
 
@@ -190,6 +194,26 @@ class SavedCopyScenarioTest {
         assertThat(forked.listReportedCopies()).hasSize(1);
     }
 
+    /** C acknowledges a write, and returns to its snapshot before A learns of the commit. */
+    @Test
+    @KnownBug(name = "restored_leader_loses_commit_without_report", failure = "is in a saved copy")
+    void commitIsSavedAlthoughNoPeerHasSeenItsRestoredLeaderVote() {
+        forked.commitPlacement(GROUP_ID, C, List.of(C, A, B));
+        forked.commitWrite(GROUP_ID, C);
+        script.runFor(LEASE_NANOS);
+        Runnable heal = forked.forkCluster(
+                () -> {
+                    long _ = forked.submitWrite(GROUP_ID, C);
+                    script.runUntil(() -> forked.commits.size() == 2);
+                },
+                () -> commitWrites(B, 2));
+
+        heal.run();
+        script.runFor(20 * LEASE_NANOS);
+
+        assertLostCommitsAreSaved();
+    }
+
     @Test
     void replicaWithAFullDiskKeepsItsRowsUntilItCanSaveThem() {
         Runnable heal = forkGroup("ab", 3, 1);
@@ -204,6 +228,25 @@ class SavedCopyScenarioTest {
         freeDisk.run();
         script.runFor(10 * LEASE_NANOS);
         assertLostCommitsAreSaved();
+    }
+
+    @Test
+    void replicaWithAFullDiskVotesForACurrentRead() {
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B));
+        commitWrites(A, 3);
+        Runnable _ = script.getHardware(B).fullDisk.addHold();
+
+        assertReadSucceedsWithoutSiteC();
+    }
+
+    @Test
+    @KnownBug(name = "rejected_replica_waits_for_disk_space", failure = "the error of the read that needs B's vote")
+    void rejectedReplicaWithAFullDiskVotesForACurrentRead() {
+        Runnable heal = forkGroup("ab", 3, 1);
+        Runnable _ = script.getHardware(B).fullDisk.addHold();
+        heal.run();
+
+        assertReadSucceedsWithoutSiteC();
     }
 
     @ParameterizedTest
@@ -370,6 +413,16 @@ class SavedCopyScenarioTest {
         script.auditCluster();
 
         assertThat(forked.listReportedCopies()).isEmpty();
+    }
+
+    private void assertReadSucceedsWithoutSiteC() {
+        script.runFor(30 * LEASE_NANOS);
+        Runnable _ = script.isolateSites(C);
+        script.runFor(5 * LEASE_NANOS);
+
+        assertThat(script.submit(A, script.createRead(GROUP_ID)).awaitResponse().hasError())
+                .as("the error of the read that needs B's vote")
+                .isFalse();
     }
 
     private void drainNodeB() {

@@ -22,6 +22,9 @@ The first version counted those shards against their holder's limit of 110% of i
 | A delay after any full disk | It would delay every concurrent move, and the rebuild after another program has freed the disk |
 | Weigh the targets by disk size | It changes the assignment of every site, and still misses one large shard |
 
+A tester found that a drain still waited for a target that counts as full but has bytes above its reserve (`move_waits_for_target_that_counts_as_full`). Such a target now has no space;
+`MapPlannerTest.shardsWhoseTargetCountsAsFullMoveToAnotherMember` shows it.
+
 **What remains.** The first copy of such a shard still fills the disk. So does one more each hour, and after a change of the controller.
 
 **Tests.** `FullDiskScenarioTest.moveThatHasFilledItsTargetWaitsForMoreSpace`, whose control is `moveIsRepeatedIfAnotherProgramHasFilledItsTarget`, and `MapPlannerTest.shardsWhoseTargetHasNoSpaceMoveToAnotherMember`.

@@ -75,9 +75,10 @@ final class MoveLimits {
 
     /** Returns whether the receiver's disk can take {@code shard}, which has the site's mean size unless a copy has shown more. */
     boolean hasDiskSpace(Member receiver, int shard) {
+        MemberReport report = reports.get(receiver.getMemberId());
         return !oversizedShards.containsEntry(receiver.getMemberId(), shard)
-                && (!reports.containsKey(receiver.getMemberId())
-                        || getMeanShardBytes() <= computeRemainingBytes(receiver));
+                && (report == null
+                        || (!report.getIsDiskFull() && getMeanShardBytes() <= computeRemainingBytes(receiver)));
     }
 
     /** Returns the free space that is left after the incoming shards, each of the site's mean size. */

@@ -41,6 +41,7 @@ class MapPlannerTest {
     private static final long SHARD_BYTES = 1_000;
 
     private final Map<String, Integer> capacitiesInShards = new HashMap<>();
+    private final Set<String> fullNodeNames = new HashSet<>();
     private final Set<Integer> downIds = new HashSet<>();
     private final Set<Integer> deadIds = new HashSet<>();
     private final Map<Integer, List<Integer>> skippedIds = new HashMap<>();
@@ -307,6 +308,18 @@ class MapPlannerTest {
         long version = shardMap.getVersion();
         planOnce(Map.of());
         assertThat(shardMap.getVersion()).isEqualTo(version);
+    }
+
+    /** A disk counts as full until it has a quarter more than its reserve, and reports that quarter as free. */
+    @Test
+    void shardsWhoseTargetCountsAsFullMoveToAnotherMember() {
+        shardMap = createMap(3, 3, 96);
+        fullNodeNames.add("a1");
+        applyChange(MembershipChange.newBuilder().setDrain("a0"));
+
+        IntStream.range(0, 60).forEach(_ -> planOnce(Map.of()));
+
+        assertThat(countStoredShards(getMember("a2"))).isEqualTo(64);
     }
 
     @Test
@@ -672,6 +685,7 @@ class MapPlannerTest {
                 : stallsBackfills ? countShardsWithRows(member) : countStoredShards(member);
         int capacity = capacitiesInShards.getOrDefault(member.getNodeName(), shardMap.getShardsCount());
         return MemberReport.newBuilder()
+                .setIsDiskFull(fullNodeNames.contains(member.getNodeName()))
                 .setStoredBytes(shardCount * SHARD_BYTES)
                 .setFreeBytes((capacity - shardCount) * SHARD_BYTES);
     }

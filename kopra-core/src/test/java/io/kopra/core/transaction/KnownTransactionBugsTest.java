@@ -52,6 +52,18 @@ class KnownTransactionBugsTest {
     }
 
     @Test
+    @KnownBug(name = "backup_keeps_deleted_row_in_result", failure = "the backup after the deletion")
+    void backupOmitsADeletedValueThatAProcedureHasReturned() {
+        commitCall(createCall(createPut("secret", SECRET)));
+        commitCall(createCall(TestCalls.createProcedureCommit("")));
+        deleteSecretRow();
+
+        assertThat(group.createBackup().build().toByteString().toStringUtf8())
+                .as("the backup after the deletion")
+                .doesNotContain(SECRET);
+    }
+
+    @Test
     @KnownBug(name = "delivery_marks_grow_without_limit", failure = "the marks of one sender")
     void receiverKeepsBoundedMarksForOneSender() {
         TestGroup receiver = new TestGroup();

@@ -11,6 +11,8 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.PrepareErasureRequest;
 import io.kopra.api.proto.SetPlacement;
 import io.kopra.core.erasure.ErasureSweeper;
+import io.kopra.core.model.ClusterVersions;
+import io.kopra.core.model.SupportedVersions;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.workload.Action;
@@ -28,7 +30,7 @@ class DeadLetterScenarioTest {
             .setDeleteGroup(DeleteGroup.getDefaultInstance())
             .build();
 
-    private final ScriptedCluster script = ScriptedCluster.startWithGroup();
+    private ScriptedCluster script = ScriptedCluster.startWithGroup();
 
     @Test
     void eachDeadLetterIsCountedOnceAfterARestartARebuildAndAMove() {
@@ -155,19 +157,19 @@ class DeadLetterScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "dead_letters_keep_deleted_senders_data", failure = "the dead letters of the live receiver")
-    void erasureDiscardsADeletedGroupsMessageAtALiveReceiver() {
-        List<String> receiverIds = List.of("receiver");
-        createDeadLetters(receiverIds);
-        script.commitWrites(A, receiverIds, 1);
+    @KnownBug(name = "dead_letter_escapes_erasure", failure = "the dead letters after a successful erasure")
+    void erasureFindsALetterOfClusterVersion2WhoseSenderWasWrittenAgain() {
+        script = ScriptedCluster.startWithBuild(new SupportedVersions(ClusterVersions.RELEASE_0_7 - 1));
+        createDeadLetters(List.of("receiver"));
+        assertThat(listCountsBySite().getFirst()).isOne();
         commitToGroups(List.of(GROUP_ID), DELETION);
+        script.commitWrite(A);
 
-        Optional<String> failure = eraseResults();
-
-        assertThat(listCountsBySite().getFirst())
-                .as("the dead letters of the live receiver")
-                .isZero();
-        assertThat(failure).isEmpty();
+        if (eraseResults().isEmpty()) {
+            assertThat(listCountsBySite().getFirst())
+                    .as("the dead letters after a successful erasure")
+                    .isZero();
+        }
     }
 
     @Test

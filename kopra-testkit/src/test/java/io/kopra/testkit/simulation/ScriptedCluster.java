@@ -19,6 +19,7 @@ import io.kopra.core.model.NodeSettings.Capacity;
 import io.kopra.core.model.NodeSettings.ReadPolicy;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.SupportedVersions;
 import io.kopra.core.proto.CopyReply;
 import io.kopra.core.proto.CopyRequest;
 import io.kopra.core.proto.Frame;
@@ -154,6 +155,15 @@ final class ScriptedCluster {
     }
 
     ScriptedCluster(Timing timing, ClusterSettings.Topology topology, long maxBufferedBytes, ReadPolicy readPolicy) {
+        this(timing, topology, maxBufferedBytes, readPolicy, SupportedVersions.BUILD);
+    }
+
+    private ScriptedCluster(
+            Timing timing,
+            ClusterSettings.Topology topology,
+            long maxBufferedBytes,
+            ReadPolicy readPolicy,
+            SupportedVersions build) {
         ClusterSettings settings = new ClusterSettings(
                 topology,
                 timing,
@@ -161,7 +171,7 @@ final class ScriptedCluster {
                 readPolicy,
                 new WalSettings(8 << 10, 64 << 10, 256 << 10),
                 new ClusterSettings.Latency(ROUND_TRIP_NANOS, 2_000_000, 2_000_000, 200_000));
-        testbed = Testbed.createTestbed(settings, new SeededRandom(1));
+        testbed = Testbed.createTestbed(settings, new SeededRandom(1), build);
         cluster = testbed.cluster();
         liveness = new LivenessChecker(testbed);
         cluster.addObserver(new ClusterObserver() {
@@ -183,6 +193,19 @@ final class ScriptedCluster {
     /** Returns a running cluster in which {@link #GROUP_ID} is at position 1, led by A, with full replicas at A to C. */
     static ScriptedCluster startWithGroup() {
         return startWithGroup(Timing.DEFAULT);
+    }
+
+    static ScriptedCluster startWithBuild(SupportedVersions build) {
+        ScriptedCluster script = new ScriptedCluster(
+                Timing.DEFAULT,
+                new ClusterSettings.Topology(List.of(1, 1, 1, 1, 1), 0, DEFAULT_SHARD_COUNT),
+                DEFAULT_BUFFERED_BYTES,
+                ReadPolicy.ADAPTIVE,
+                build);
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        script.createGroups(List.of(GROUP_ID));
+        return script;
     }
 
     static ScriptedCluster startWithGroup(Timing timing) {

@@ -16,6 +16,7 @@ import io.kopra.core.execution.MeteredReader;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.proto.Call;
 import io.kopra.core.wire.Accept;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
 import io.kopra.testkit.simulation.workload.Ledger;
@@ -177,6 +178,37 @@ class WriteMemoryScenarioTest {
         assertThat(script.getNowNanos() - startNanos)
                 .as("the duration of the other group's call")
                 .isLessThan(LEASE_NANOS);
+    }
+
+    @Test
+    void eightBlockedProceduresDoNotDelayAnotherGroupsCall() {
+        assertCallIsPromptBesideBlockedProcedures(8);
+    }
+
+    @Test
+    @KnownBug(name = "blocked_procedures_hold_write_permits", failure = "the duration of the other group's call")
+    void blockedProceduresThatHoldAllPermitsDoNotDelayAnotherGroupsCall() {
+        assertCallIsPromptBesideBlockedProcedures(32);
+    }
+
+    private void assertCallIsPromptBesideBlockedProcedures(int blockedCount) {
+        startWithBudgetOfSmallestHeap();
+        List<String> groupIds = ScriptedCluster.listGroupIds(blockedCount);
+        script.createGroups(groupIds);
+        List<Mutation> puts =
+                List.of(Mutations.createPut(ByteString.copyFromUtf8("row"), ByteString.copyFrom(new byte[300_000])));
+        groupIds.forEach(groupId -> script.execute(
+                A,
+                script.createWrite(
+                        groupId, script.testbed.registry().createAction(null, puts, List.of(), 0, LEASE_NANOS / 2))));
+        script.runFor(LEASE_NANOS / 20);
+        long startNanos = script.getNowNanos();
+
+        script.awaitSuccesses(submitProcedureCalls(List.of(GROUP_ID), 300_000));
+
+        assertThat(script.getNowNanos() - startNanos)
+                .as("the duration of the other group's call")
+                .isLessThan(LEASE_NANOS / 4);
     }
 
     @Test

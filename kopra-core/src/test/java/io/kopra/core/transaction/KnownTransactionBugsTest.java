@@ -58,7 +58,7 @@ class KnownTransactionBugsTest {
         commitCall(createCall(TestCalls.createProcedureCommit("")));
         deleteSecretRow();
 
-        assertThat(group.createBackup().build().toByteString().toStringUtf8())
+        assertThat(group.createBackup().build().toString())
                 .as("the backup after the deletion")
                 .doesNotContain(SECRET);
     }

@@ -66,15 +66,17 @@ Not found, and not findable: `recover_gives_up_returned_node`, `recover_cannot_n
 
 Since [every disk is compared before its discard](bugs/detected_rollback_makes_no_saved_copy.md), one case remains: an entry that a fault has left only in tails. `-Dkopra.countsTails=true` ends it.
 Take a tail whose entry a rollback has taken from the other voters, and one whose proposal has failed. Every disk is the same in both runs, so a node that saved the first would report a loss after ordinary elections.
-Runs that start before cluster version 3 keep the three exemptions below, since the fixes need that version. So does the system group, whose maps have their own checks; `select-map` excuses its earlier entries.
+Runs that start before cluster version 3 keep the three exemptions below, since the fixes need that version. So does the system group, whose maps have their own checks.
 
-Ending the exemptions showed three errors of the checks, which now permit these losses. A lost commit must still be in a saved copy.
+Ending the exemptions showed two errors of the checks, which now permit these losses. A lost commit must still be in a saved copy.
 
 | Seed or test | Rule |
 |---|---|
 | 79000238, 79000414 | An old disk that leaves its shards to a majority which no peer contradicts is no survivor. That majority may have been rolled back too, which no node can know |
 | 78000178 | A forced start also counts the joining members, whose stable position can show that rows are lost |
-| `CutoverRollbackScenarioTest` | After `select-map`, a joiner of the selected map may hold the side of a fork that is kept |
+
+`select-map` had two more exemptions for a while: it excused every earlier entry of the system group, and it let a joiner of the selected map decide a shard's history.
+A second reader removed both, since the scenario tests and seeds 1 to 1,200 with a loss did not need them.
 
 `-Dkopra.countsAllDisks=true` used to end those three, each for a bug that was then open.
 With it, 8 of 200 runs with a loss failed after most fixes of this release, and with the learner's patch (from 73000000), and 1 of those also without it. CI has about 40 such runs.

@@ -553,8 +553,7 @@ final class ConsensusChecker {
         }
         loss.survivorSets()
                 .forEach(survivorIds -> durability.permitLoss(listVoters(survivorIds), listImages(survivorIds)));
-        if (loss.cause() == PermittedLoss.Cause.MEMORY_SNAPSHOT
-                || loss.cause() == PermittedLoss.Cause.MAP_SELECTION_WITH_JOINER) {
+        if (loss.cause() == PermittedLoss.Cause.MEMORY_SNAPSHOT) {
             durability.openFork();
         } else if (loss.cause() == PermittedLoss.Cause.FORCED_START) {
             durability.recordForcedStart();

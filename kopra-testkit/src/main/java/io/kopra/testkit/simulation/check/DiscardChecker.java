@@ -49,11 +49,6 @@ final class DiscardChecker {
         return images;
     }
 
-    /** For the system group, when an operator selects one of two maps. The checks of the maps then decide which must remain. */
-    void excuseAllEntries() {
-        destroyedNodes.addAll(tree.collectNodes());
-    }
-
     /** A fault has put an earlier disk back, so the entries that only {@code replicasAfter} can rebuild are no longer excused. */
     void recordReturnedDisk(Collection<VoterImage> replicasBefore, Collection<VoterImage> replicasAfter) {
         destroyedNodes.removeAll(Sets.difference(collectHeldNodes(replicasAfter), collectHeldNodes(replicasBefore)));

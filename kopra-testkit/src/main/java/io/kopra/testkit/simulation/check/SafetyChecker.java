@@ -225,9 +225,6 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                     .forEach(ShardResets::recordUndeclaredLoss);
         }
         removeLostRecords();
-        if (loss.cause() == PermittedLoss.Cause.MAP_SELECTION) {
-            getChecks(ShardRecords.SYSTEM_GROUP_ID).discards.excuseAllEntries();
-        }
         for (GroupChecks checks : listChecks(loss.shard())) {
             checks.consensus.permitLoss(loss);
             checks.history.recordPermittedLoss();

@@ -94,10 +94,6 @@ final class LossTracker {
                                         .equals(collectSourceIds(
                                                 data.getShardMap().getShards(shard))))) {
                     permitLoss(Cause.MAP_SELECTION, shard, record, List.of(collectSourceIds(record)));
-                    Set<Integer> joinerIds = collectJoinerIds(record);
-                    if (!joinerIds.isEmpty()) {
-                        permitLoss(Cause.MAP_SELECTION_WITH_JOINER, shard, record, List.of(joinerIds));
-                    }
                 }
             }
         } else if (change.hasDeclareRollback()) {

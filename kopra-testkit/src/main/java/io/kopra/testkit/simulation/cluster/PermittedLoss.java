@@ -24,8 +24,6 @@ public record PermittedLoss(
         RECOVERY,
         /** {@code kopra node select-map}, in a shard whose sources differ between the two maps. */
         MAP_SELECTION,
-        /** The same, if a member joins the shard in the selected map. It may hold another history than the sources. */
-        MAP_SELECTION_WITH_JOINER,
         /** A voter has returned to a snapshot that includes its sync watermark. */
         MEMORY_SNAPSHOT
     }

@@ -15,6 +15,9 @@
 **Still open: `replaced_oneof_member_keeps_unique_value`.** The entry still holds its value in a unique index until a writer that knows the `oneof` rewrites the row, so another row gets `DUPLICATE_KEY`. For a program that lacks the later member, that refusal is right.
 Stored fields and the entries of `createScan` are not checked either.
 
-**Cost.** `iterateEntries` of such an index reads each row, and `readRows` reads it twice.
+**A regression, and its partial undoing.** At first `iterateEntries` read each row too, and `readRows` read it twice. A tester's procedure of 0.6.0 then passed the limit on reads with no merged row at all
+(`oneof_index_query_exceeds_read_limit`), which is worse than the bug. Now only `readRows` checks, with the one read that it needs anyway. `iterateEntries` returns such an entry again (`replaced_oneof_member_keeps_entry`).
+
+**Cost.** `readRows` of such an index encodes each row once more.
 
 **Test.** `OneofIndexTest`.

@@ -2,16 +2,17 @@ package io.kopra.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.table.GlobalIndex;
 import io.kopra.api.table.IndexDeclaration;
-import io.kopra.api.table.IndexEntry;
 import io.kopra.api.table.Selection;
 import io.kopra.api.table.Table;
 import io.kopra.api.testproto.OldPayment;
 import io.kopra.api.testproto.Payment;
 import io.kopra.junit.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -43,12 +44,53 @@ class OneofIndexTest {
 
         Payment later = payment.toBuilder().setId(2).build();
         table.putRow(transaction, later);
-        assertThat(table.getLocalIndex("card").readEntries(transaction, Selection.ALL.withLimit(1)))
-                .extracting(IndexEntry::primaryKey)
-                .containsExactly(List.of(2L));
+        assertThat(table.getLocalIndex("card").readRows(transaction, Selection.ALL.withLimit(1)))
+                .containsExactly(later);
         table.putRow(transaction, payment);
         assertThat(table.getLocalIndex("card").readRows(transaction, Selection.ALL))
                 .containsExactly(payment, later);
+    }
+
+    @Test
+    void queryReadsEachRowAtMostOnce() {
+        Table<Payment> table = createCardTable();
+        Payment payment = Payment.newBuilder().setId(1).setCard("1234").build();
+        table.putRow(transaction, payment);
+        List<Key> readKeys = new ArrayList<>();
+        ReadTransaction reader = Reflection.newProxy(ReadTransaction.class, (proxy, method, arguments) -> {
+            if (method.getName().equals("getValues")) {
+                ((List<?>) arguments[0]).forEach(key -> readKeys.add((Key) key));
+            }
+            return method.invoke(transaction, arguments);
+        });
+
+        assertThat(table.getLocalIndex("card").readEntries(reader, Selection.ALL))
+                .hasSize(1);
+        assertThat(table.getLocalIndex("card").readRows(reader, Selection.ALL)).containsExactly(payment);
+
+        assertThat(readKeys).containsExactly(table.createKey(1L));
+    }
+
+    @Test
+    @KnownBug(name = "replaced_oneof_member_keeps_entry", failure = "the entries of the replaced member")
+    void entriesOmitAReplacedMember() throws InvalidProtocolBufferException {
+        Table<Payment> table = createCardTable();
+        table.putRow(transaction, Payment.newBuilder().setId(1).setCard("1234").build());
+        Table.createBuilder("payment", OldPayment.getDefaultInstance())
+                .setPrimaryKey("id")
+                .build()
+                .putRow(transaction, OldPayment.parseFrom(encodeBothMembers()));
+
+        assertThat(table.getLocalIndex("card").readEntries(transaction, Selection.ALL))
+                .as("the entries of the replaced member")
+                .isEmpty();
+    }
+
+    private static Table<Payment> createCardTable() {
+        return Table.createBuilder("payment", Payment.getDefaultInstance())
+                .setPrimaryKey("id")
+                .addIndex(IndexDeclaration.declareLocal("card", "card"))
+                .build();
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.kopra.api.table;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.kopra.api.Key;
@@ -11,17 +12,14 @@ import io.kopra.api.proto.KeyField;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Queries of an index in one group. Entries are ordered by the index's fields and then by the primary key, and a {@link
  * Selection} may name both. A query throws {@link Table#INDEX_NOT_READY} unless the group has finished the index.
  */
 public final class LocalIndex<R extends Message> {
-    /** Bounds the rows in memory to 100 MiB. */
-    private static final int MAX_CHECKED_ROWS = 100;
-
     private final Table<R> table;
     private final IndexLayout layout;
     private final List<KeyField> keyFields;
@@ -33,7 +31,7 @@ public final class LocalIndex<R extends Message> {
                 Iterables.concat(layout.definition().getFieldsList(), table.getPrimaryKeyFields()));
     }
 
-    /** Reads only the index, one page at a time. For an index on a member of a {@code oneof}, it checks each entry's row too. */
+    /** Reads only the index, one page at a time. */
     public Iterable<IndexEntry<R>> iterateEntries(ReadTransaction transaction, Selection selection) {
         String name = layout.definition().getName();
         if (!table.isIndexReady(transaction, name)) {
@@ -42,32 +40,8 @@ public final class LocalIndex<R extends Message> {
                     "The group has not finished index '%s' of table '%s'; call buildIndexes until it returns true"
                             .formatted(name, table.getName()));
         }
-        Iterable<IndexEntry<R>> entries = Iterables.transform(
-                selection.withLimit(Integer.MAX_VALUE).iterateRows(createScan(selection), transaction::scanPage),
-                this::parseEntry);
-        if (table.hasOneofField(layout)) {
-            int batchSize = Math.max(1, Math.min(selection.getLimit(), MAX_CHECKED_ROWS));
-            entries = Iterables.concat(Iterables.transform(
-                    Iterables.partition(entries, batchSize), batch -> skipSupersededEntries(transaction, batch)));
-        }
-        return Iterables.limit(entries, selection.getLimit());
-    }
-
-    /** Parsing a row keeps only the last member of each {@code oneof}. */
-    private List<IndexEntry<R>> skipSupersededEntries(ReadTransaction transaction, List<IndexEntry<R>> entries) {
-        List<@Nullable ByteString> values = transaction.getValues(createRowKeys(entries));
-        List<IndexEntry<R>> matchingEntries = new ArrayList<>();
-        for (int index = 0; index < entries.size(); index++) {
-            ByteString value = values.get(index);
-            // readRows reports the entry of an absent row.
-            if (value == null
-                    || layout.hasEntry(
-                            table.parsePartialRow(value).toByteString(),
-                            entries.get(index).key())) {
-                matchingEntries.add(entries.get(index));
-            }
-        }
-        return matchingEntries;
+        return Iterables.transform(
+                selection.iterateRows(createScan(selection), transaction::scanPage), this::parseEntry);
     }
 
     private List<Key> createRowKeys(List<IndexEntry<R>> entries) {
@@ -82,7 +56,29 @@ public final class LocalIndex<R extends Message> {
 
     /** Returns the row of each entry, so a row with a repeated field appears once for each selected value. */
     public List<R> readRows(ReadTransaction transaction, Selection selection) {
-        List<Key> rowKeys = createRowKeys(readEntries(transaction, selection));
+        if (!table.hasOneofField(layout)) {
+            return readEntryRows(transaction, readEntries(transaction, selection));
+        }
+        // Parsing a row keeps only the last member of each oneof, so an entry may be of a replaced member.
+        List<R> rows = new ArrayList<>();
+        Iterator<IndexEntry<R>> entries = iterateEntries(transaction, selection.withLimit(Integer.MAX_VALUE))
+                .iterator();
+        while (rows.size() < selection.getLimit() && entries.hasNext()) {
+            List<IndexEntry<R>> batch =
+                    ImmutableList.copyOf(Iterators.limit(entries, selection.getLimit() - rows.size()));
+            List<R> batchRows = readEntryRows(transaction, batch);
+            for (int index = 0; index < batch.size(); index++) {
+                if (layout.hasEntry(
+                        batchRows.get(index).toByteString(), batch.get(index).key())) {
+                    rows.add(batchRows.get(index));
+                }
+            }
+        }
+        return rows;
+    }
+
+    private List<R> readEntryRows(ReadTransaction transaction, List<IndexEntry<R>> entries) {
+        List<Key> rowKeys = createRowKeys(entries);
         List<R> rows = new ArrayList<>(rowKeys.size());
         for (ByteString value : transaction.getValues(rowKeys)) {
             if (value == null) {

@@ -118,7 +118,7 @@ public final class MapBranches {
             }
         }
         // An empty node has version 0, and every map descends from the first.
-        return version <= 1;
+        return version == 0 || (version == 1 && shardMap.getEarlierBranchesCount() == MAX_EARLIER_BRANCHES);
     }
 
     /** Returns whether {@code next} takes a shard from the member, which has voted there in a generation of another branch. */

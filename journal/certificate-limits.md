@@ -41,4 +41,4 @@ The job needs about 10 s to climb from its first limit, because the rate that it
 
 - Run `kopra-bench/batch-job none 50000 0` on a quiet machine, with several cores for each node.
 - The signal is this node's event loop. A job that saturates only a follower or a disk is not slowed further; `late_writes` would show that.
-- The messages that a job enqueues are deliveries, which have no limit.
+- The messages that a job enqueues are deliveries, which have [a fair share](bugs/deliveries_bypass_certificate_limit.md) but no rate limit.

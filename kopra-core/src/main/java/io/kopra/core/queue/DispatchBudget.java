@@ -93,10 +93,6 @@ final class DispatchBudget {
         return retryBytes < memory.getLimitBytes() / 8;
     }
 
-    boolean canListNewMessages() {
-        return streamCount < maxStreamCount;
-    }
-
     boolean canListOldMessages() {
         return streamCount < maxStreamCount / 4 * 3;
     }

@@ -31,10 +31,28 @@ record EntryMessages(List<Envelope> envelopes, List<Payload> payloads) {
                 && effects.size() <= MAX_EFFECTS_BYTES;
     }
 
+    /** Returns the key id of the first message that {@code effects} enqueue, if they are small enough for the event loop. */
+    static long findKeyId(ByteString effects) {
+        if (effects.size() <= MAX_EFFECTS_BYTES) {
+            for (EffectsCursor cursor = new EffectsCursor(effects); cursor.advanceMutation(); ) {
+                if (isMessagePut(cursor)) {
+                    return StoredMessages.parseMessage(EncodedOutboxMessage.parser(), cursor.getValue())
+                            .getAuthority()
+                            .getKeyId();
+                }
+            }
+        }
+        return DeliveryShare.UNKNOWN_KEY_ID;
+    }
+
+    private static boolean isMessagePut(EffectsCursor cursor) {
+        return cursor.getKind() == Mutation.KindCase.PUT && RowSpace.OUTBOX_MESSAGES.containsKey(cursor.getKey());
+    }
+
     static EntryMessages parseEffects(ByteString effects) {
         EntryMessages messages = new EntryMessages(new ArrayList<>(1), new ArrayList<>(1));
         for (EffectsCursor cursor = new EffectsCursor(effects); cursor.advanceMutation(); ) {
-            if (cursor.getKind() == Mutation.KindCase.PUT && RowSpace.OUTBOX_MESSAGES.containsKey(cursor.getKey())) {
+            if (isMessagePut(cursor)) {
                 MessageSequence sequence = OutboxKeys.decodeSequence(cursor.getKey());
                 EncodedOutboxMessage message =
                         StoredMessages.parseMessage(EncodedOutboxMessage.parser(), cursor.getValue());

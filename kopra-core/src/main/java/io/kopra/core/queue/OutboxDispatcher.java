@@ -5,14 +5,18 @@ import io.kopra.api.RowReader;
 import io.kopra.core.environment.MemoryAccount;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
-import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers the outboxes of the groups that this node leads, and has delivered messages removed from them. Senders take
- * turns reading, within a shared memory budget. Every method runs on the event loop.
+ * turns reading, within a shared memory budget. The next turn goes to the certificate with the fewest deliveries in flight. Every method runs on the event loop.
  */
 public final class OutboxDispatcher {
     /** The (sender, receiver) pairs on the heap, at about 300 bytes each; also the most senders. */
@@ -22,7 +26,11 @@ public final class OutboxDispatcher {
     private final DispatchBudget budget;
     private final int maxSenderCount;
     private final Map<String, Sender> senders = new HashMap<>();
-    private final ArrayDeque<Sender> queuedSenders = new ArrayDeque<>();
+    private final Map<Long, DeliveryShare> sharesByKeyId = new HashMap<>();
+
+    /** The shares with a queued sender. One that has had a turn moves to the end. */
+    private final Set<DeliveryShare> queuedShares = new LinkedHashSet<>();
+
     private boolean isDispatchScheduled;
 
     /** {@code memory} bounds the messages in flight, except that one more read may always start. */
@@ -45,10 +53,13 @@ public final class OutboxDispatcher {
             sender = null;
         }
         if (sender == null) {
-            if (senders.size() >= maxSenderCount) {
+            DeliveryShare share =
+                    acquireShare(effects == null ? DeliveryShare.UNKNOWN_KEY_ID : EntryMessages.findKeyId(effects));
+            if (!hasCapacity(senders.size(), share, counted -> counted.senderCount)) {
+                releaseShare(share);
                 return;
             }
-            sender = new Sender(groupId, state, this, host, budget);
+            sender = new Sender(groupId, state, share, this, host, budget);
             senders.put(groupId, sender);
             if (effects != null && EntryMessages.isWholeOutbox(state, position, effects)) {
                 sender.setInitialEffects(effects);
@@ -94,6 +105,25 @@ public final class OutboxDispatcher {
         return wallMillis - oldestMillis;
     }
 
+    boolean canListNewMessages(DeliveryShare share) {
+        return hasCapacity(budget.streamCount, share, counted -> counted.streamCount);
+    }
+
+    /**
+     * Streams and senders have the same limit. Above it, a share with little may add more, until all but the largest share have
+     * half of the limit. The largest does not count, because its listings can exceed the limit by far.
+     */
+    private boolean hasCapacity(int totalCount, DeliveryShare share, ToIntFunction<DeliveryShare> counter) {
+        return totalCount < maxSenderCount
+                || (counter.applyAsInt(share) < maxSenderCount / 16
+                        && totalCount
+                                        - sharesByKeyId.values().stream()
+                                                .mapToInt(counter)
+                                                .max()
+                                                .orElse(0)
+                                < maxSenderCount / 2);
+    }
+
     boolean mustEvictFailedSenders() {
         return senders.size() > maxSenderCount / 2;
     }
@@ -101,9 +131,23 @@ public final class OutboxDispatcher {
     void closeSender(Sender sender) {
         if (senders.remove(sender.getGroupId(), sender)) {
             sender.close();
+            releaseShare(sender.getShare());
             if (senders.isEmpty()) {
                 budget.resetWindow();
             }
+        }
+    }
+
+    /** Returns the share of {@code keyId}, which counts one more sender until {@link #releaseShare}. */
+    DeliveryShare acquireShare(long keyId) {
+        DeliveryShare share = sharesByKeyId.computeIfAbsent(keyId, DeliveryShare::new);
+        share.senderCount++;
+        return share;
+    }
+
+    void releaseShare(DeliveryShare share) {
+        if (--share.senderCount == 0) {
+            sharesByKeyId.remove(share.keyId);
         }
     }
 
@@ -111,7 +155,8 @@ public final class OutboxDispatcher {
     void queueSender(Sender sender) {
         if (!sender.isQueued) {
             sender.isQueued = true;
-            queuedSenders.add(sender);
+            sender.getShare().queuedSenders.add(sender);
+            queuedShares.add(sender.getShare());
         }
         if (!isDispatchScheduled) {
             isDispatchScheduled = true;
@@ -121,8 +166,14 @@ public final class OutboxDispatcher {
 
     private void startQueries() {
         isDispatchScheduled = false;
-        while (!queuedSenders.isEmpty() && budget.canStartRead()) {
-            Sender sender = queuedSenders.remove();
+        while (!queuedShares.isEmpty() && budget.canStartRead()) {
+            DeliveryShare share =
+                    Collections.min(queuedShares, Comparator.comparingInt(queued -> queued.deliveryCount));
+            Sender sender = share.queuedSenders.remove();
+            queuedShares.remove(share);
+            if (!share.queuedSenders.isEmpty()) {
+                queuedShares.add(share);
+            }
             sender.isQueued = false;
             sender.startQuery();
         }

@@ -35,7 +35,8 @@ final class OutboxReader {
     private static final int MAX_LISTED_RECEIVERS = 10_000;
 
     /** A message without its payload. {@code sizeBytes} is at least that of its {@link Payload}. */
-    record Envelope(MessageSequence sequence, List<String> receiverGroupIds, int sizeBytes, long enqueuedMillis) {}
+    record Envelope(
+            MessageSequence sequence, List<String> receiverGroupIds, int sizeBytes, long enqueuedMillis, long keyId) {}
 
     /** Has every message of the requested range through {@code endSequence}. */
     record Listing(List<Envelope> envelopes, MessageSequence endSequence) {}
@@ -147,7 +148,8 @@ final class OutboxReader {
                 sequence,
                 receiverGroupIds,
                 messageBytes - receiverBytes + DELIVERY_OVERHEAD_BYTES,
-                message.getEnqueuedMillis());
+                message.getEnqueuedMillis(),
+                message.getAuthority().getKeyId());
     }
 
     static Payload createPayload(MessageSequence sequence, EncodedOutboxMessage storedMessage) {

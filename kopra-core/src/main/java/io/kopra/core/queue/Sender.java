@@ -59,6 +59,9 @@ final class Sender {
     private final long creationMillis;
     private final long initialEndPosition;
 
+    /** That of the message that began the present streams. */
+    private DeliveryShare share;
+
     /** The committed outbox has the messages after this sequence, through {@link #outboxEnd}. */
     private MessageSequence outboxStart;
 
@@ -85,10 +88,17 @@ final class Sender {
     /** Whether the dispatcher's queue holds this sender. */
     boolean isQueued;
 
-    Sender(String groupId, GroupState state, OutboxDispatcher dispatcher, OutboxHost host, DispatchBudget budget) {
+    Sender(
+            String groupId,
+            GroupState state,
+            DeliveryShare share,
+            OutboxDispatcher dispatcher,
+            OutboxHost host,
+            DispatchBudget budget) {
         this.groupId = groupId;
         this.generation = state.getGeneration();
         this.shardGeneration = state.getShardGeneration();
+        this.share = share;
         this.dispatcher = dispatcher;
         this.host = host;
         this.budget = budget;
@@ -102,6 +112,10 @@ final class Sender {
 
     String getGroupId() {
         return groupId;
+    }
+
+    DeliveryShare getShare() {
+        return share;
     }
 
     /** Returns whether a restore or a loss of commits may have replaced the messages that this sender has listed. */
@@ -150,7 +164,7 @@ final class Sender {
         isClosed = true;
         takeInitialEffects();
         receipts.close();
-        budget.streamCount -= streams.size();
+        addStreamCount(-streams.size());
         streams.values().forEach(this::finishRetry);
         streams.clear();
         readableStreams.clear();
@@ -162,7 +176,7 @@ final class Sender {
             return;
         }
         ByteString effects = takeInitialEffects();
-        if (effects != null && budget.canListNewMessages()) {
+        if (effects != null && dispatcher.canListNewMessages(share)) {
             sendInitialMessages(EntryMessages.parseEffects(effects));
             return;
         }
@@ -170,7 +184,7 @@ final class Sender {
                 !readableStreams.isEmpty() && !receipts.isFull() && budget.isWithinSenderShare(outstandingBytes);
         boolean hasUnlistedMessages = OutboxKeys.isBefore(listedSequence, outboxEnd);
         MessageSequence relistingStart = relistedSequence;
-        boolean canListNewMessages = hasUnlistedMessages && budget.canListNewMessages();
+        boolean canListNewMessages = hasUnlistedMessages && dispatcher.canListNewMessages(share);
         if (canReadPayloads && (wasLastQueryListing || !canListNewMessages)) {
             readPayloads();
         } else if (canListNewMessages) {
@@ -235,6 +249,11 @@ final class Sender {
     }
 
     private void addEnvelopes(List<Envelope> envelopes, MessageSequence listingStart) {
+        // Without a stream, no delivery or read of payloads is in flight, so the share counts only the sender itself.
+        if (streams.isEmpty() && !envelopes.isEmpty() && envelopes.getFirst().keyId() != share.keyId) {
+            dispatcher.releaseShare(share);
+            share = dispatcher.acquireShare(envelopes.getFirst().keyId());
+        }
         for (Envelope envelope : envelopes) {
             largestMessageBytes = Math.max(largestMessageBytes, envelope.sizeBytes());
             for (String receiverGroupId : envelope.receiverGroupIds()) {
@@ -250,7 +269,7 @@ final class Sender {
             MessageSequence start = hasEvictedStreams ? outboxStart : listingStart;
             stream = new DeliveryStream(receiverGroupId, start, envelope.enqueuedMillis());
             streams.put(receiverGroupId, stream);
-            budget.streamCount++;
+            addStreamCount(1);
         }
         stream.addListedMessage(envelope.sequence(), envelope.sizeBytes());
         advanceStream(stream);
@@ -267,6 +286,7 @@ final class Sender {
         }
         readingStreamCount = readStreams.size();
         budget.readingStreamCount += readingStreamCount;
+        share.deliveryCount += readingStreamCount;
         queryOutbox(reader -> reader.readPayloads(requests), pages -> {
             readStreams.subList(pages.size(), readStreams.size()).reversed().forEach(readableStreams::addFirst);
             for (int index = 0; index < pages.size() && !isClosed; index++) {
@@ -298,6 +318,7 @@ final class Sender {
     private void finishQuery(long reservedBytes) {
         isQueryRunning = false;
         budget.readingStreamCount -= readingStreamCount;
+        share.deliveryCount -= readingStreamCount;
         readingStreamCount = 0;
         budget.runningListingCount -= wasLastQueryListing ? 1 : 0;
         releaseBytes(reservedBytes);
@@ -332,9 +353,11 @@ final class Sender {
                         .setGeneration(generation))
                 .build();
         budget.startDelivery();
+        share.deliveryCount++;
         boolean isProbed = stream.getConsecutiveFailureCount() > 0 && payload.sizeBytes() >= MIN_PROBED_BYTES;
         submitDelivery(call, isProbed, response -> {
             budget.finishDelivery(response);
+            share.deliveryCount--;
             outstandingBytes -= payload.sizeBytes();
             releaseBytes(payload.sizeBytes());
             if (isClosed) {
@@ -441,6 +464,11 @@ final class Sender {
     private void removeStream(DeliveryStream stream) {
         finishRetry(stream);
         streams.remove(stream.getReceiverGroupId());
-        budget.streamCount--;
+        addStreamCount(-1);
+    }
+
+    private void addStreamCount(int count) {
+        budget.streamCount += count;
+        share.streamCount += count;
     }
 }

@@ -291,7 +291,7 @@ class TableTest {
 
         assertThat(INDEXED.isIndexReady(openTransaction(), "city")).isFalse();
         assertThat(INDEXED.isIndexReady(openTransaction(), "number")).isTrue();
-        assertThat(computeInTransaction(PLAIN::buildIndexes)).isTrue();
+        assertThat(computeInTransaction(INDEXED::buildIndexes)).isTrue();
 
         assertThat(listGlobalIds()).containsExactly("Oslo1");
     }

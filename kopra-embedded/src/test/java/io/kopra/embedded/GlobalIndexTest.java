@@ -36,7 +36,9 @@ class GlobalIndexTest {
             }
             waitForGroups(reader, "first", List.of("a", "b", "c", "d"));
 
-            client.deleteGroup("a", TIMEOUT).requireCommitted();
+            // A delete that bypasses the table leaves a stale entry.
+            client.runTransaction("a", TIMEOUT, transaction -> transaction.deleteRow(MEMBERS.createKey(7)))
+                    .requireCommitted();
             putMember(client, "b", "second");
 
             assertThat(listGroups(reader, Selection.matchPrefix("first"))).containsExactly("c", "d");

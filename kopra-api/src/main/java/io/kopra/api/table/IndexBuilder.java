@@ -6,6 +6,7 @@ import io.kopra.api.Transaction;
 import io.kopra.api.proto.IndexState;
 import io.kopra.api.proto.Row;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** One bounded step of the builds of a table's indexes in one group. */
 final class IndexBuilder {
@@ -27,11 +28,12 @@ final class IndexBuilder {
         this.writer = new IndexWriter(transaction, tablePrefix);
     }
 
-    /** Returns whether every index of {@code schema} is finished. */
-    boolean runStep(GroupSchema schema) {
+    /** Returns whether every index of {@code schema} that passes {@code isSelected} is finished. */
+    boolean runStep(GroupSchema schema, Predicate<IndexLayout> isSelected) {
         boolean isFinished = true;
         for (int position = 0; isFinished && position < schema.getLayouts().size(); position++) {
-            if (schema.getState(position).hasNextRowKey()) {
+            if (schema.getState(position).hasNextRowKey()
+                    && isSelected.test(schema.getLayouts().get(position))) {
                 IndexState state = addEntries(schema.getLayouts().get(position), schema.getState(position));
                 schema = schema.withState(position, state);
                 schema.writeSchema(transaction);

@@ -148,6 +148,7 @@ public final class Table<R extends Message> {
     /**
      * Adds up to 1,000 existing rows to the indexes that the group has not finished, and returns whether it has now
      * finished all. Call it in one transaction after another. It writes nothing to a group that has never had this table.
+     * It omits the global indexes that this table does not declare.
      */
     public boolean buildIndexes(Transaction transaction) {
         if (transaction.getValue(schemaKey) == null
@@ -155,7 +156,19 @@ public final class Table<R extends Message> {
             return true;
         }
         GroupSchema schema = readSchema(transaction).registerIndexes(transaction, declaredSchema);
-        return new IndexBuilder(transaction, keyPrefix).runStep(schema);
+        List<IndexLayout> declaredLayouts = declaredSchema.getLayouts();
+        for (IndexLayout layout : declaredLayouts) {
+            if (layout.isGlobal()
+                    && transaction.getTimer(IndexMaintenance.createTimerKey(
+                                    name, layout.definition().getName()))
+                            == null) {
+                declaredSchema.scheduleMaintenance(transaction, layout);
+            }
+        }
+        // A job has an admin's permissions, and any writer of the group can make the stored schema name another
+        // tenant's groups.
+        return new IndexBuilder(transaction, keyPrefix)
+                .runStep(schema, layout -> !layout.isGlobal() || declaredLayouts.contains(layout));
     }
 
     /**
@@ -167,7 +180,9 @@ public final class Table<R extends Message> {
         int position = schema.findIndex(indexName);
         if (position >= 0) {
             IndexLayout layout = schema.getLayouts().get(position);
-            if (!layout.isGlobal()) {
+            if (layout.isGlobal()) {
+                transaction.cancelCall(IndexMaintenance.createTimerKey(name, indexName));
+            } else {
                 transaction.deleteRange(layout.keyPrefix().getPrefixRange());
             }
             schema.withoutIndex(position).writeSchema(transaction);

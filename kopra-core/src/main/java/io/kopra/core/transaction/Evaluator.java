@@ -342,7 +342,7 @@ public final class Evaluator {
 
     private Evaluation decideDelivery(Call call, EvaluationContext context, @Nullable RequestError refusal) {
         Delivery delivery = call.getDelivery();
-        EntryBuilder entry = new EntryBuilder(context, call);
+        EntryBuilder entry = createEntry(call, context);
         DeliveryMark mark = Inbox.readMark(call, delivery.getSequence(), entry);
         if (Inbox.coversMessage(mark, delivery.getSequence())) {
             return new Evaluation.Answer(context.createResponse().build());

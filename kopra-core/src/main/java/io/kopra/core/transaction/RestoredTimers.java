@@ -11,7 +11,7 @@ import io.kopra.api.proto.Row;
 import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.StoredTimer;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
@@ -25,7 +25,7 @@ final class RestoredTimers {
     static void stageTimers(RestoreChunk chunk, String groupId, Authority callerAuthority, EntryBuilder entry) {
         TimerRows layout = TimerRows.getStagingRows(entry.getContext().state());
         boolean hasEarlierTimers = entry.getState().hasStagedTimers();
-        Map<ByteString, StoredTimer> chunkTimers = new HashMap<>();
+        Map<ByteString, StoredTimer> chunkTimers = new LinkedHashMap<>();
         for (Row row : chunk.getTimerRowsList()) {
             StoredTimer timer = parseTimer(row, chunk.getGeneration() == 0, groupId, callerAuthority);
             if (chunkTimers.containsKey(row.getKey())
@@ -48,6 +48,9 @@ final class RestoredTimers {
             checkBackupHasNoPendingTimer(chunk);
         } else if (chunk.getIsLast() && chunk.getGeneration() == 0) {
             removeQueuedTimers(chunkTimers, layout, entry);
+            if (!chunk.getIsDeleted()) {
+                GlobalIndexes.enqueueRebuilds(chunkTimers, groupId, callerAuthority, entry);
+            }
         }
     }
 

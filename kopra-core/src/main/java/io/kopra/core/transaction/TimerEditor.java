@@ -14,6 +14,7 @@ import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.TimerChange;
+import io.kopra.api.table.IndexMaintenance;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.Call;
@@ -130,7 +131,8 @@ final class TimerEditor {
         if (previous != null) {
             removeTimer(timerKey, previous);
         }
-        if (change.hasSchedule()) {
+        // Each table with a global index sets a maintenance timer, also in a cluster whose version refuses timers.
+        if (change.hasSchedule() && (entry.storesVersion3Fields() || !IndexMaintenance.isMaintenanceTimer(timerKey))) {
             addTimer(
                     timerKey,
                     change.getSchedule().getDueMillis(),

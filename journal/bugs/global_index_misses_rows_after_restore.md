@@ -1,0 +1,44 @@
+# global_index_misses_rows_after_restore, global_index_keeps_deleted_values
+
+Both are **partly fixed**.
+
+**Found by** a model that listed the manual's caveats.
+
+**How it showed.** After the restore of a group, a query omitted its rows. After the deletion of a group and `erase-deleted`, the index still had its values.
+
+On three nodes of 0.6.0, a query found 0 of 3,000 restored rows, and 3,000 entries outlived a deletion. With the fix, it found all and none remained.
+
+**Cause.** Only the application's code maintained a global index, and neither operation runs that code.
+
+**Fix.** The node runs two built-in procedures (`IndexMaintenance`, started by `GlobalIndexes`). The last chunk of a group's restore enqueues a rebuild, which continues by messages to the group itself.
+A deletion, or the restore of a deleted state, enqueues the deletes of the entries in its own log entry. Those messages have the deleted values, so `erase-deleted` now counts them, and their dead letters, as from before the deletion.
+Only the dead letters have a test of that: the simulator's model rejects a table's writes, and one node cannot delay the delivery.
+
+The hard part was authority. The schema row names the index's groups, and any writer of the group can replace it, so an admin's restore must not act on it.
+A timer already has what was needed: the node records its scheduler's prefix, a backup keeps that, and a restore limits it. So a program that declares the index sets a timer that never
+becomes due, with the definition as its argument. The node uses that definition, with the intersection of the timer's prefix and the caller's. It uses the caller's key, so a key rotation stops no repair.
+
+**Rejected.**
+- The caller's authority, or a prefix derived from the group's id: a tenant could write another tenant's groups.
+- An authority in `GroupState`. It needs a new field in backups, and would not be bound to a definition.
+- Making the timer due at the restore. A pending staged timer refuses `fired_timer_rows`, and a fired timer is absent until its call is applied.
+- Deleting the replaced rows' entries at each restore. Unchanged rows would be missing until the rebuild reached them.
+
+**Other places.** `buildIndexes` had the same flaw: under a job's admin certificate it built each index of the stored schema, so a tenant's forged schema wrote empty rows to any group whose id ends in a digit.
+It now builds only the global indexes that it declares. `putRow` and `deleteRow` still maintain each stored index, which old programs need. So a certificate that writes a table in a group that a narrower
+certificate can also write lends it its prefix, for keys of the form of an entry. That is open.
+
+**Still open.** These are conclusions from the design; no code was written for them.
+
+| Case | Obstacle |
+|---|---|
+| A recovery of groups with rows | The reset token changes with no commit, so nothing enqueues the rebuild. The leaders would have to visit each group with a timer after a shard's token changes |
+| A restore or recovery of the index's own groups | Nothing lists the groups with rows. The reader could refuse an index group with a new reset token, but a whole cluster's restore and a declared rollback change it too, and no call exists to accept a new token |
+| The deletion of over 10,000 entries or 4 MiB of a table | The deletes must fit the deletion's one log entry. Steps would have to keep the deleted rows, beside a new incarnation's. A refusal would stop deletions that work today |
+| Stale entries from a restore | No row names them, so a later deletion misses them |
+| Groups and backups from before cluster version 3 | They have no timer, and no recorded authority, until a build job runs |
+
+**Cost.** One timer for each group and global index, which `kopra timer list` shows. A deletion reads up to 4 MiB for each index. Each restore of a group writes all of its entries again.
+A row's entries in one index are now limited to 16 MiB before they are allocated. The built-in procedures accept at most 32 fields.
+
+**Test.** `GlobalIndexMaintenanceTest` has the rebuild, the deletion, and forged definitions. `KnownBackupBugsTest` has both fixes on a node, and expected failures for the second and third open cases.

@@ -8,6 +8,8 @@
 
 **Fix.** `SavedCopyTransfers` sends each reported copy to a second node under the same id, preferably a voter of the group in another site. `fork acknowledge` names each id to every node.
 
+**Other places.** A node that holds a copy of another member's group asked for that group's state in every tick, to notice a deletion. Seed 82000015 then never became quiet. The interval now doubles up to an hour.
+
 **Not covered.** A replica that is lost is not replaced, and no backup has saved copies.
 
 **Cost.** Twice the space, and two lines in `kopra fork list`. It needs cluster version 3, after which older copies are sent too.

@@ -56,8 +56,11 @@ public final class SavedCopies {
     /** With the daily compaction, a deleted group's pages are gone within the 7 days that docs/storage.md promises. */
     static final Duration RETENTION_AFTER_DELETION = Duration.ofDays(5);
 
+    private static final Duration MAX_REMOTE_READ_INTERVAL = Duration.ofHours(1);
     private static final int MAX_LISTED_COPIES = 1000;
     private static final int MAX_STATUS_COPIES = 16;
+
+    private record RemoteRead(long startMillis, long intervalMillis) {}
 
     private final NodeRuntime runtime;
     private final LocalVoter localVoter;
@@ -73,6 +76,7 @@ public final class SavedCopies {
     /** Of the reported copies that have all rows. */
     private final Map<Long, Long> copyIdsByHistoryId = new HashMap<>();
 
+    private final Map<Long, RemoteRead> remoteReadsByCopyId = new HashMap<>();
     private long lastCheckedCopyId;
     private boolean isReadingState;
 
@@ -194,6 +198,7 @@ public final class SavedCopies {
         reportedRecords.remove(record.getCopy().getCopyId());
         unreportedRecords.remove(record.getCopy().getCopyId());
         unreplicatedIds.remove(record.getCopy().getCopyId());
+        remoteReadsByCopyId.remove(record.getCopy().getCopyId());
         copyIdsByHistoryId.remove(
                 record.getCopy().getHistoryId(), record.getCopy().getCopyId());
     }
@@ -325,9 +330,13 @@ public final class SavedCopies {
         if (copy.getErasureMillis() == 0) {
             if (localVoter.topology().findVoters(localVoter.topology().computeShard(copy.getGroupId())) != null) {
                 replicas.withReplica(
-                        copy.getGroupId(), replica -> scheduleErasureIfDeleted(record, replica.getState()));
+                        copy.getGroupId(),
+                        replica -> scheduleErasureIfDeleted(
+                                record,
+                                replica.getState(),
+                                runtime.environment().clock().getWallMillis()));
             } else if (!isReadingState) {
-                readRemoteState(record, callSubmitter);
+                readRemoteStateIfDue(record, callSubmitter);
             }
         } else if (runtime.environment().clock().getWallMillis() >= copy.getErasureMillis()) {
             deletePages(copy);
@@ -337,8 +346,20 @@ public final class SavedCopies {
         }
     }
 
-    /** The copy's next check repeats a read that has failed. */
-    private void readRemoteState(SavedCopyRecord record, BiConsumer<Call, Consumer<Response>> callSubmitter) {
+    /** The interval between the reads for one copy doubles from a lease duration, since a copy may stay for weeks. */
+    private void readRemoteStateIfDue(SavedCopyRecord record, BiConsumer<Call, Consumer<Response>> callSubmitter) {
+        long wallMillis = runtime.environment().clock().getWallMillis();
+        RemoteRead previous =
+                remoteReadsByCopyId.getOrDefault(record.getCopy().getCopyId(), new RemoteRead(wallMillis, 0));
+        if (Math.abs(wallMillis - previous.startMillis()) < previous.intervalMillis()) {
+            return;
+        }
+        long intervalMillis = Math.min(
+                Math.max(
+                        2 * previous.intervalMillis(),
+                        runtime.settings().timing().leaseDuration().toMillis()),
+                MAX_REMOTE_READ_INTERVAL.toMillis());
+        remoteReadsByCopyId.put(record.getCopy().getCopyId(), new RemoteRead(wallMillis, intervalMillis));
         Call.Builder call = Call.newBuilder().setIsPrivileged(true);
         call.getRequestBuilder()
                 .setGroupId(record.getCopy().getGroupId())
@@ -353,18 +374,21 @@ public final class SavedCopies {
                 GroupChunk head = StoredMessages.parseMessage(
                         GroupChunk.parser(), response.getResults(0).getValue());
                 scheduleErasureIfDeleted(
-                        record, StoredMessages.parseMessage(GroupState.parser(), head.getStoredState()));
+                        record,
+                        StoredMessages.parseMessage(GroupState.parser(), head.getStoredState()),
+                        Math.min(previous.startMillis(), wallMillis));
             }
         });
     }
 
-    private void scheduleErasureIfDeleted(SavedCopyRecord record, GroupState state) {
+    /** The retention counts from {@code deletionMillis}, so that the interval between two checks does not prolong it. */
+    private void scheduleErasureIfDeleted(SavedCopyRecord record, GroupState state, long deletionMillis) {
         long deletionPosition = state.getLastDeletion().getPosition();
         boolean isDeleted = deletionPosition > record.getDeletionPosition()
                 || (state.getIsDeleted() && deletionPosition != record.getDeletionPosition());
         if (isDeleted
                 && Objects.equals(record, reportedRecords.get(record.getCopy().getCopyId()))) {
-            long erasureMillis = runtime.environment().clock().getWallMillis() + RETENTION_AFTER_DELETION.toMillis();
+            long erasureMillis = deletionMillis + RETENTION_AFTER_DELETION.toMillis();
             saveRecord(record.toBuilder()
                     .setCopy(record.getCopy().toBuilder().setErasureMillis(erasureMillis))
                     .build());

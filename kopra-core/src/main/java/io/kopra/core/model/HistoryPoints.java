@@ -135,7 +135,20 @@ public final class HistoryPoints {
     }
 
     public static boolean areInConflict(HistoryPoint left, HistoryPoint right) {
-        return excludesAncestor(left, right) || excludesAncestor(right, left);
+        return excludesAncestor(left, right) || excludesAncestor(right, left) || startTwoGenerations(left, right);
+    }
+
+    /** Returns whether the states have different generations at one position. That needs no history id. */
+    private static boolean startTwoGenerations(HistoryPoint left, HistoryPoint right) {
+        for (int leftIndex = 0; leftIndex < left.getGenerationStartsCount(); leftIndex++) {
+            for (int rightIndex = 0; rightIndex < right.getGenerationStartsCount(); rightIndex++) {
+                long difference = left.getGenerationStarts(leftIndex) ^ right.getGenerationStarts(rightIndex);
+                if (difference != 0 && difference >>> GENERATION_BITS == 0) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** In one log, an outage that is the latest at {@code later} and began by {@code earlier} is also the latest there. */

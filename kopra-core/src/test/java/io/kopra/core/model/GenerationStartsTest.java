@@ -32,6 +32,16 @@ class GenerationStartsTest {
                 .isTrue();
     }
 
+    /** Seed 82000071: a joiner has skipped to a state of a lost history. */
+    @Test
+    void shorterLogWithoutAHistoryIdConflictsByItsGeneration() {
+        HistoryPoint skipped =
+                createLog(1, 1).getLast().toBuilder().clearHistoryId().build();
+
+        assertThat(HistoryPoints.areInConflict(skipped, createLog(2, 2, 2).getLast()))
+                .isTrue();
+    }
+
     /** Returns a point for each entry. {@code generations} has the generation of each. */
     private static List<HistoryPoint> createLog(int side, long... generations) {
         List<HistoryPoint> points = new ArrayList<>();

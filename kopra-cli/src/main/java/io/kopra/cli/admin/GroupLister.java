@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Lists the groups of a cluster, without its own, a few partitions at a time. An iterator throws unless a majority of a shard's
@@ -37,17 +38,18 @@ public record GroupLister(PartitionLister lister) {
     /** Returns the ids of the groups that may have dead letters, deleted or not. */
     public Iterator<String> listDeadLetterGroupIds() {
         return listGroupIds(
-                ListGroupsRequest.newBuilder().setRequiresDeadLetters(true).build());
+                ListGroupsRequest.newBuilder().setRequiresDeadLetters(true).build(), _ -> true);
     }
 
     /** Returns the ids of the groups that a recovery or a forced start has emptied or set back since their last restore or deletion. */
     public Iterator<String> listLostRowsGroupIds() {
         return listGroupIds(
-                ListGroupsRequest.newBuilder().setOnlyWithLostRows(true).build());
+                ListGroupsRequest.newBuilder().setOnlyWithLostRows(true).build(), ListedGroup::getHasLostRows);
     }
 
-    private Iterator<String> listGroupIds(ListGroupsRequest template) {
+    private Iterator<String> listGroupIds(ListGroupsRequest template, Predicate<ListedGroup> filter) {
         return listPartitions(partition -> lister.listGroups(partition, template).stream()
+                .filter(filter)
                 .map(ListedGroup::getGroupId)
                 .filter(GroupLister::isUserGroup)
                 .toList());

@@ -121,6 +121,10 @@ public final class ForkResolver {
                         && !runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7))) {
             return true;
         }
+        if (mayFollowRecovery(replica, message)) {
+            learner.fetchEntries(replica, site);
+            return false;
+        }
         Ballot ballot = switch (message) {
             case Accept accept -> accept.entries().isEmpty() ? accept.ballot() : replica.getAcceptedBallot();
             case StableNotice notice ->
@@ -138,6 +142,25 @@ public final class ForkResolver {
             sendMessage(replica, SiteSets.of(site), ForkMessage.newBuilder().setIsProbe(true));
         }
         return false;
+    }
+
+    /**
+     * Returns whether {@code message} is from a longer log of a later generation. A recovery may have given up this witness's entries,
+     * and only the state that a fetch brings shows that.
+     */
+    private boolean mayFollowRecovery(Replica replica, ReplicaMessage message) {
+        long position = switch (message) {
+            case Applied applied -> Math.max(applied.position(), applied.stablePosition());
+            case StableNotice notice -> notice.stablePosition();
+            case Accept _, Accepted _, Committed _, ControlMessage _ -> 0;
+        };
+        return position > replica.getLastPosition()
+                && replica.getState().getShardGeneration()
+                        != ShardRecords.getGeneration(groupMessenger
+                                .localVoter()
+                                .topology()
+                                .getShardMap()
+                                .getShards(replica.getShard()));
     }
 
     private static boolean isRetainingWitness(Replica replica) {

@@ -39,7 +39,6 @@ public final class SavedCopyTransfers {
 
     private static final class Transfer {
         String receiverAddress = "";
-        int attemptCount;
         int pageIndex;
         long deadlineNanos = Long.MIN_VALUE;
     }
@@ -51,6 +50,9 @@ public final class SavedCopyTransfers {
     private final DirectSender sender;
     private final Map<Long, Transfer> transfersByCopyId = new TreeMap<>();
     private final Map<Long, Long> pageDeadlineNanosByCopyId = new HashMap<>();
+
+    /** When each receiver last let a transfer time out. Every later transfer tries those last. */
+    private final Map<String, Long> timeoutNanosByAddress = new HashMap<>();
 
     /** {@code memberId} is {@link ShardRecords#NO_MEMBER} if this disk is about to be discarded, and so counts as no replica. */
     public SavedCopyTransfers(
@@ -92,6 +94,9 @@ public final class SavedCopyTransfers {
 
     /** Prefers the voters of the group, which erase the copy after a deletion, and then another site. */
     private void restartTransfer(SavedCopyRecord record, Transfer transfer) {
+        if (!transfer.receiverAddress.isEmpty()) {
+            timeoutNanosByAddress.put(transfer.receiverAddress, runtime.getNowNanos());
+        }
         ShardMap current = shardMap.get();
         int shard = Shards.computeShard(record.getCopy().getGroupId(), current.getShardsCount());
         Set<Integer> sourceIds =
@@ -100,12 +105,13 @@ public final class SavedCopyTransfers {
         List<Member> receivers = current.getMembersList().stream()
                 .filter(member -> member.getState() != MemberState.INVITED
                         && !member.getAddress().equals(runtime.settings().address()))
-                .sorted(Comparator.comparing((Member member) -> !sourceIds.contains(member.getMemberId()))
+                .sorted(Comparator.comparing((Member member) ->
+                                timeoutNanosByAddress.getOrDefault(member.getAddress(), Long.MIN_VALUE))
+                        .thenComparing(member -> !sourceIds.contains(member.getMemberId()))
                         .thenComparing(member -> self != null && member.getSite() == self.getSite()))
                 .toList();
         if (!receivers.isEmpty()) {
-            transfer.receiverAddress =
-                    receivers.get(transfer.attemptCount++ % receivers.size()).getAddress();
+            transfer.receiverAddress = receivers.getFirst().getAddress();
             sendPage(record, transfer, 0);
         }
     }

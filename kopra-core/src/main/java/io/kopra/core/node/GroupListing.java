@@ -104,8 +104,9 @@ record GroupListing(NodeRuntime runtime, Topology topology, ReplicaCache replica
                     || hasUndecidedEntries
                     || request.getOnlyWithBeforeImages()
                     || request.hasShards();
+            boolean hasLostRows = HistoryPoints.hasLostRows(state) && !state.getIsDeleted();
             if (isCandidate
-                    && (!request.getOnlyWithLostRows() || (HistoryPoints.hasLostRows(state) && !state.getIsDeleted()))
+                    && (!request.getOnlyWithLostRows() || (request.hasShards() ? state.hasLastRecovery() : hasLostRows))
                     && (matchesFilters(request, state) || (hasUndecidedEntries && request.getIncludesUndecided()))) {
                 page.addGroupsBuilder()
                         .setGroupId(StoreKeys.parseGroupId(key))
@@ -113,6 +114,7 @@ record GroupListing(NodeRuntime runtime, Topology topology, ReplicaCache replica
                         .setCommitPosition(header.getCommitPosition())
                         .setHistoryId(HistoryChain.getHistoryId(header.getCommitPosition(), state))
                         .setIsAbsent(GroupExistence.isAbsent(state))
+                        .setHasLostRows(hasLostRows)
                         .setHomeSite(state.getPlacement().getHomeSite());
             }
             return true;

@@ -9,6 +9,7 @@ import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.ListGroupsRequest;
 import io.kopra.api.proto.ListGroupsResponse;
 import io.kopra.api.proto.LostMembers;
@@ -114,6 +115,62 @@ class DiskDiscardScenarioTest {
         script.runFor(5 * LEASE_NANOS);
 
         forked.assertLostCommitsAreSaved(GROUP_ID);
+    }
+
+    /** Only the answers to its own queries tell the witness C of the recovered position. */
+    @Test
+    void witnessSavesItsEntryBeforeItTrimsThatAfterAForcedStart() {
+        LossScript losses = new LossScript(script);
+        List<Machine> restored = script.cluster.getMachines(List.of(A, B));
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B));
+        script.runFor(LEASE_NANOS);
+        Runnable restoreDisks = losses.backUpDisks(restored);
+        script.commitWrite(A);
+        script.runFor(3 * LEASE_NANOS);
+        Runnable restartLagging = script.getMachine(B).killProcess();
+        forked.commitWrite(GROUP_ID, A);
+        script.runFor(5 * LEASE_NANOS);
+        restoreDisks.run();
+        restartLagging.run();
+        script.runFor(3 * LEASE_NANOS);
+        Runnable deliverEntries =
+                script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID)
+                        && sent.receiverSite() == C
+                        && (sent.isAccept() || sent.message().hasLearn()));
+        restored.forEach(losses::forceStart);
+        script.runFor(40 * LEASE_NANOS);
+
+        deliverEntries.run();
+        script.runFor(40 * LEASE_NANOS);
+
+        assertThat(forked.readSavedActionIds(GROUP_ID))
+                .contains(forked.commits.getFirst().actionId());
+    }
+
+    @Test
+    void stoppedVoterDelaysOnlyTheFirstSavedCopies() {
+        forked = new ForkedCluster(5);
+        script = forked.script;
+        LossScript losses = new LossScript(script);
+        List<Machine> restored = script.cluster.getMachines(List.of(A, B, C, D));
+        List<String> groupIds = ScriptedCluster.listGroupIds(64);
+        Runnable restoreDisks = losses.backUpDisks(restored);
+        script.commitWrites(E, groupIds, 1);
+        script.runFor(LEASE_NANOS);
+        Machine skipped = script.getMachine(E);
+        Runnable restartSkipped = skipped.killProcess();
+        skipped.getData().allowEviction();
+        restoreDisks.run();
+        script.runFor(3 * LEASE_NANOS);
+        restored.forEach(losses::forceStart);
+        script.runFor(15 * LEASE_NANOS);
+        script.getMachine(A).killProcess();
+
+        restartSkipped.run();
+        script.runFor(12 * LEASE_NANOS);
+
+        assertThat(skipped.getData().getMemberId()).isNotEqualTo(5);
+        assertThat(getStatus(B).getSavedCopyCount()).isEqualTo(groupIds.size());
     }
 
     @Test
@@ -244,6 +301,20 @@ class DiskDiscardScenarioTest {
                         ListGroupsRequest.newBuilder().setOnlyWithLostRows(true).build(), onPage));
 
         assertThat(page.getGroupIdsList()).contains("emptied").doesNotContain("intact");
+
+        // A witness may keep the earlier state, so a listing of shards must name the group, to overrule that.
+        script.awaitSuccesses(List.of(script.execute(
+                A,
+                script.createRequest("emptied")
+                        .setCommit(forked.createCommit().setDeleteGroup(DeleteGroup.getDefaultInstance()))
+                        .build())));
+        ListGroupsRequest.Builder request =
+                ListGroupsRequest.newBuilder().setOnlyWithLostRows(true).setIncludesDeleted(true);
+        request.getShardsBuilder()
+                .setEndShard(script.getMachine(A).getShardMap().getShardsCount());
+        page = forked.callNode(script.getMachine(A), (node, onPage) -> node.listGroups(request.build(), onPage));
+        assertThat(page.getGroupsList())
+                .anyMatch(group -> group.getGroupId().equals("emptied") && !group.getHasLostRows());
     }
 
     private void replaceStoppedNode() {

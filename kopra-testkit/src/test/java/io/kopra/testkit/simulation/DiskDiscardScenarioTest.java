@@ -18,6 +18,7 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Frame;
+import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.List;
@@ -137,9 +138,15 @@ class DiskDiscardScenarioTest {
                 script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID)
                         && sent.receiverSite() == C
                         && (sent.isAccept() || sent.message().hasLearn()));
+        Runnable deliverChangeLists = script.addRule(transmission -> {
+            if (transmission.getReceiver().getSite() == C) {
+                transmission.dropNodeMessages(NodeMessage.KindCase.LEASE_REPLY);
+            }
+        });
         restored.forEach(losses::forceStart);
         script.runFor(40 * LEASE_NANOS);
 
+        deliverChangeLists.run();
         deliverEntries.run();
         script.runFor(40 * LEASE_NANOS);
 

@@ -12,6 +12,7 @@ A restore of the cluster keeps the message, with its timer's name.
 
 **Failed attempt.** A tester found `restored_timer_repeats_queued_call`: the restore keeps the live outbox, so a deferred call was both queued and restored, and was applied twice.
 A timer that fired after the backup always had that fault. Now the last chunk searches the first 8 MiB of the outbox, and drops each staged timer whose call is there, unless the group has applied it.
+Deciding that for the whole timer left `restored_timer_repeats_call_of_other_receiver`, so it is decided for each receiver.
 Checking at each timer's own chunk was rejected, because the call can be applied before the switch.
 
 **Rejected.** Refusing each cancellation of a mail without a timer. That state is also the ordinary one while the call is on its way, and it would leave other applications' timers lost.
@@ -20,4 +21,4 @@ Checking at each timer's own chunk was rejected, because the call can be applied
 
 **Cost.** The key and the group's id in each fired message, and up to three reads for each in an export.
 
-**Test.** `TimerEditorTest.groupRestoreSuspendsTheFiredTimersWhoseCallsItOmits` and `groupRestoreOmitsATimerWhoseCallIsStillQueued`.
+**Test.** `TimerEditorTest.groupRestoreSuspendsTheFiredTimersWhoseCallsItOmits` and the two tests that end in `WhoseCallIsStillQueued`.

@@ -26,30 +26,32 @@ final class FiredTimers {
 
     private FiredTimers() {}
 
-    /** Returns the due times, by key, of the timers whose calls are in the outbox before {@code entry}, and not applied by the group itself. */
-    static SetMultimap<ByteString, Long> findQueuedTimers(EntryBuilder entry) {
-        SetMultimap<ByteString, Long> dueTimesByKey = LinkedHashMultimap.create();
+    /** Returns the timers whose calls are in the outbox before {@code entry}, with the receivers that may still apply each. */
+    static SetMultimap<FiredTimer, String> findQueuedTimers(EntryBuilder entry) {
+        SetMultimap<FiredTimer, String> receiverIdsByTimer = LinkedHashMultimap.create();
         ByteString startKey = RowSpace.OUTBOX_MESSAGES.encodeKey(ByteString.EMPTY);
         boolean hasMore = entry.getContext().state().getOutboxMessageCount() > 0;
         for (long byteCount = 0; hasMore && byteCount < MAX_SEARCHED_BYTES; ) {
             QueryResult page = ResultEraser.scanPage(RowSpace.OUTBOX_MESSAGES, startKey, entry);
             for (Row row : page.getRowsList()) {
-                ExportedMessage envelope = EncodedExport.convertOutboxMessage(
-                                Mutations.createRow(RowSpace.OUTBOX_MESSAGES.encodeKey(row.getKey()), row.getValue()),
-                                _ -> false)
-                        .envelope();
-                if (envelope.hasFiredTimer()
-                        && !isAppliedBySender(envelope, entry.getContext().rows()::getValue)) {
-                    dueTimesByKey.put(
-                            envelope.getFiredTimer().getKey(),
-                            envelope.getFiredTimer().getDueMillis());
+                ByteString storedKey = RowSpace.OUTBOX_MESSAGES.encodeKey(row.getKey());
+                EncodedExport message = EncodedExport.convertOutboxMessage(
+                        Mutations.createRow(storedKey, row.getValue()),
+                        groupId -> entry.readValue(
+                                        RowSpace.OUTBOX_DELIVERIES,
+                                        OutboxKeys.encodeDeliveryKey(groupId, OutboxKeys.decodeSequence(storedKey)))
+                                != null);
+                if (message.envelope().hasFiredTimer()) {
+                    receiverIdsByTimer.putAll(
+                            message.envelope().getFiredTimer(),
+                            listUnappliedReceivers(message, entry.getContext().rows()::getValue));
                 }
             }
             byteCount += page.getSerializedSize();
             hasMore = page.getHasMore();
             startKey = hasMore ? ResultEraser.encodeNextKey(RowSpace.OUTBOX_MESSAGES, page) : startKey;
         }
-        return dueTimesByKey;
+        return receiverIdsByTimer;
     }
 
     /** Returns null unless {@code message} is the call of a timer that some receiver may lack, and whose key is free in {@code rows}. */
@@ -64,9 +66,7 @@ final class FiredTimers {
             return null;
         }
         EncodedQueueMessage call = StoredMessages.parseMessage(EncodedQueueMessage.parser(), message.content());
-        List<String> receiverIds = call.getReceiverGroupIdsList().stream()
-                .filter(groupId -> !groupId.equals(timer.getGroupId()) || !isAppliedBySender(envelope, rows::getValue))
-                .toList();
+        List<String> receiverIds = listUnappliedReceivers(message, rows::getValue);
         if (receiverIds.isEmpty()) {
             return null;
         }
@@ -83,6 +83,16 @@ final class FiredTimers {
                         .setKeyId(envelope.getKeyId()))
                 .build();
         return Mutations.createRow(timer.getKey(), stored.toByteString());
+    }
+
+    private static List<String> listUnappliedReceivers(
+            EncodedExport message, Function<ByteString, @Nullable ByteString> readValue) {
+        String senderId = message.envelope().getFiredTimer().getGroupId();
+        return StoredMessages.parseMessage(EncodedQueueMessage.parser(), message.content())
+                .getReceiverGroupIdsList()
+                .stream()
+                .filter(groupId -> !groupId.equals(senderId) || !isAppliedBySender(message.envelope(), readValue))
+                .toList();
     }
 
     /** An applied message stays in the outbox until a cleanup. The second mark is that of a deletion. */

@@ -11,7 +11,9 @@ import io.kopra.api.proto.Row;
 import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.StoredTimer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -59,16 +61,34 @@ final class RestoredTimers {
         TimerEditor.summarizeTimer(timer, entry.getState().getStagedTimersBuilder());
     }
 
-    /** The restore keeps the outbox, so a timer whose call waits there would have it twice. No read of {@code entry} shows {@code chunkTimers}. */
+    /** The restore keeps the outbox, so a receiver whose call waits there is removed from the timer. No read of {@code entry} shows {@code chunkTimers}. */
     private static void removeQueuedTimers(
             Map<ByteString, StoredTimer> chunkTimers, TimerRows layout, EntryBuilder entry) {
-        FiredTimers.findQueuedTimers(entry).asMap().forEach((timerKey, dueTimes) -> {
+        FiredTimers.findQueuedTimers(entry).asMap().forEach((queued, queuedReceiverIds) -> {
+            ByteString timerKey = queued.getKey();
             StoredTimer timer = chunkTimers.containsKey(timerKey)
                     ? chunkTimers.get(timerKey)
                     : layout.readStoredTimer(timerKey, entry.getContext().rows());
-            if (timer != null && timer.getIsSuspended() && dueTimes.contains(timer.getDueMillis())) {
-                layout.createDeletes(timerKey, timer).forEach(entry::addMutation);
+            if (timer == null || !timer.getIsSuspended() || timer.getDueMillis() != queued.getDueMillis()) {
+                return;
             }
+            QueueMessage message = TimerRows.parseMessage(timer);
+            List<String> receiverIds = new ArrayList<>(
+                    message.getReceiverGroupIdsCount() == 0
+                            ? List.of(queued.getGroupId())
+                            : message.getReceiverGroupIdsList());
+            if (!receiverIds.removeAll(queuedReceiverIds)) {
+                return;
+            }
+            StoredTimer narrowed = timer.toBuilder()
+                    .setMessage(message.toBuilder()
+                            .clearReceiverGroupIds()
+                            .addAllReceiverGroupIds(receiverIds)
+                            .build()
+                            .toByteString())
+                    .build();
+            (receiverIds.isEmpty() ? layout.createDeletes(timerKey, timer) : layout.createPuts(timerKey, narrowed))
+                    .forEach(entry::addMutation);
         });
     }
 

@@ -442,6 +442,28 @@ class TimerEditorTest {
         assertThat(listTimers()).containsExactly("applied@9 suspended");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void groupRestoreOmitsOnlyTheReceiversWhoseCallIsStillQueued(boolean isAppliedBeforeBackup) {
+        group.clusterVersion = ClusterVersions.RELEASE_0_7;
+        commitChanges(TimerChanges.createSchedule(
+                Key.fromText("a"), Instant.ofEpochMilli(10), createMessage("a", List.of(GROUP_ID, "partner"))));
+        assertThat(fireTimers(10)).isOne();
+        deliverOwnMessages(isAppliedBeforeBackup ? 1 : 0);
+        RestoreChunk.Builder backup = createBackup()
+                .addAllFiredTimerRows(
+                        group.exportChunk(ExportGroup.getDefaultInstance()).getFiredTimerRowsList());
+        deliverOwnMessages(1);
+
+        assertThat(group.restoreBackup(backup).hasError()).isFalse();
+
+        assertThat(group.executeQuery(Query.newBuilder().setScanTimers(Scan.getDefaultInstance()))
+                        .getRowsList())
+                .map(row -> List.copyOf(
+                        TimerChanges.parseTimer(row.getValue()).getMessage().getReceiverGroupIdsList()))
+                .isEqualTo(isAppliedBeforeBackup ? List.of() : List.of(List.of(GROUP_ID)));
+    }
+
     /** Applies the first {@code messageCount} messages of the outbox, and leaves them there. */
     private void deliverOwnMessages(int messageCount) {
         for (Row row : group.listStoredRows(RowSpace.OUTBOX_MESSAGES).subList(0, messageCount)) {

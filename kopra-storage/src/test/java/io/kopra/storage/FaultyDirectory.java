@@ -29,6 +29,7 @@ public final class FaultyDirectory implements WalDirectory {
     private final AtomicLong batchCount = new AtomicLong();
     private long capacityBytes = Long.MAX_VALUE;
     private long minFreeBytes = Long.MAX_VALUE;
+    private long deletedBytes;
     private boolean lacksSpaceForSyncs;
 
     /** Lets {@code operationCount} modifying operations succeed, and fails the next one. */
@@ -74,6 +75,12 @@ public final class FaultyDirectory implements WalDirectory {
     /** Makes each sync drop the unsynced writes and report a full disk, as NFS may. */
     public synchronized void setLacksSpaceForSyncs(boolean lacksSpaceForSyncs) {
         this.lacksSpaceForSyncs = lacksSpaceForSyncs;
+    }
+
+    /** Returns by how much the files have grown, including the deleted ones. */
+    public synchronized long getWrittenBytes() {
+        return deletedBytes
+                + files.values().stream().mapToLong(MemoryFile::getSizeBytes).sum();
     }
 
     /** Returns the least free space after any write. */
@@ -126,7 +133,8 @@ public final class FaultyDirectory implements WalDirectory {
     @Override
     public synchronized void deleteFile(String name) throws IOException {
         countOperation();
-        files.remove(name);
+        MemoryFile file = files.remove(name);
+        deletedBytes += file == null ? 0 : file.getSizeBytes();
     }
 
     @Override

@@ -585,12 +585,12 @@ public final class GroupStore implements OrderedStore, Closeable {
     }
 
     /**
-     * Cleans, without writing {@code frozen}, until its checkpoint fits or no more space can be freed. After a checkpoint
+     * Cleans, without writing {@code frozen}, while {@link SpaceBudget#needsCleaningBefore} and space can be freed. After a checkpoint
      * that found no space it cleans at least once. Returns whether it has cleaned.
      */
     private boolean reclaimSpace(Memtable frozen, long sweepBytes) throws IOException {
         boolean hasCleaned = false;
-        while ((wasOutOfSpace && !hasCleaned) || !spaceBudget.hasSpaceFor(frozen, sweepBytes)) {
+        while ((wasOutOfSpace && !hasCleaned) || spaceBudget.needsCleaningBefore(frozen, sweepBytes)) {
             segments.deleteOrphans();
             checkpointer.completeCheckpoints();
             List<Segment> victims = spaceBudget.selectVictims();

@@ -117,13 +117,22 @@ final class SpaceBudget {
 
     /** Returns whether the checkpoint of {@code memtable} leaves the space that cleaning needs afterwards. */
     boolean hasSpaceFor(Memtable memtable) {
-        return hasSpaceFor(memtable, 0);
+        return estimateCheckpointBytes(memtable, 0) <= computeSpareBytes();
     }
 
-    /** Also counts a step of the sweep, which may end with the fold of a group. */
-    boolean hasSpaceFor(Memtable memtable, long sweepBytes) {
-        return estimateRewrittenBytes(memtable.getRowWriteCount()) + memtable.getPublishedBytes() + 2 * sweepBytes
-                <= computeSpareBytes();
+    /**
+     * Returns whether cleaning must precede the checkpoint of {@code memtable}. The last garbage costs many times its size, and the
+     * memtable may have the deletes that free the space. So it is cleaned only if a later cleaning would not fit otherwise.
+     */
+    boolean needsCleaningBefore(Memtable memtable, long sweepBytes) {
+        long availableBytes =
+                computeReclaimableBytes() > 0 ? computeSpareBytes() : freeBytes.getAsLong() - getCleaningBytes();
+        return estimateCheckpointBytes(memtable, sweepBytes) > availableBytes;
+    }
+
+    /** A step of the sweep may end with the fold of a group. */
+    private long estimateCheckpointBytes(Memtable memtable, long sweepBytes) {
+        return estimateRewrittenBytes(memtable.getRowWriteCount()) + memtable.getPublishedBytes() + 2 * sweepBytes;
     }
 
     /** Returns the most row writes of one slice, if a memtable does not fit as a whole. */

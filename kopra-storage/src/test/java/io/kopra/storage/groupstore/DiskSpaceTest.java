@@ -154,6 +154,34 @@ class DiskSpaceTest {
         assertThat(fixture.directory.getMinFreeBytes()).isGreaterThanOrEqualTo(protectedBytes - SEGMENT_BYTES / 8);
     }
 
+    /** Another program has left less than the protected space, and no cleaning can restore that. */
+    @Test
+    void deletesBelowTheProtectedSpaceDoNotWaitForTheLastGarbage() throws IOException {
+        int groupCount = 8;
+        int rowCount = 200;
+        appendRows(groupCount, rowCount, 2_000);
+        long initialBytes = fixture.store.getFileBytes();
+        long protectedBytes = 8L * SEGMENT_BYTES;
+        long freeBytes = 3L * SEGMENT_BYTES;
+        limitDisk(freeBytes, new DiskReserve(protectedBytes, 2 * protectedBytes));
+        long initialWrittenBytes = fixture.directory.getWrittenBytes();
+
+        for (int round = 0; round < 10 * groupCount; round++) {
+            List<StoreWrite> deletes = new ArrayList<>();
+            for (int row = round / groupCount; row < rowCount; row += 20) {
+                deletes.add(new StoreWrite.Delete(Table.ROWS, createKey(round % groupCount, row)));
+            }
+            fixture.applyWrites(deletes);
+        }
+        fixture.store.writeCheckpoint();
+
+        assertThat(fixture.store.readFlushedProgress().appliedSequence()).isEqualTo(fixture.sequence);
+        assertThat(fixture.directory.measureFreeBytes()).isGreaterThan(freeBytes + SEGMENT_BYTES);
+        assertThat((fixture.directory.getWrittenBytes() - initialWrittenBytes) / (double) initialBytes)
+                .as("the bytes written for each stored byte")
+                .isLessThan(3);
+    }
+
     /** The store has over 100 times the space that cleaning needs, and each file gets under 1% of garbage. */
     @Test
     void fullDiskFreesGarbageThatIsSpreadOverAllFiles() throws IOException {

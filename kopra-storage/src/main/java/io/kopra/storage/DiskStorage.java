@@ -244,6 +244,15 @@ public final class DiskStorage implements Storage, Closeable {
     }
 
     @Override
+    public boolean hasSetAsideData() {
+        try {
+            return !directory.listSetAsideDirectories().isEmpty();
+        } catch (IOException e) {
+            return true;
+        }
+    }
+
+    @Override
     public long getFreeBytes() {
         return diskSpace.getBytesAboveReserve();
     }

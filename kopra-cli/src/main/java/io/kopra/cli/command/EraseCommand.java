@@ -52,7 +52,8 @@ final class EraseCommand implements KopraCommand {
             names = "--wiped",
             paramLabel = "ADDRESS",
             split = ",",
-            description = "A node that was removed while it was stopped, and whose data directory no longer exists.")
+            description =
+                    "A removed node whose data no longer exists. Repeat an address for each such node that had it.")
     List<String> wipedAddresses = new ArrayList<>();
 
     @Override
@@ -161,16 +162,16 @@ final class EraseCommand implements KopraCommand {
                 .toList();
     }
 
-    /** The cluster cannot know whether a member that did not answer at its removal has deleted its data since. */
+    /** The cluster cannot know whether the data that a member kept at its removal has been deleted since. */
     static List<String> describeRemovedNodes(ShardMap shardMap, List<String> wipedAddresses) {
-        List<String> addresses = shardMap.getRemovedAddressesList().stream()
-                .distinct()
-                .filter(address -> !wipedAddresses.contains(address))
-                .toList();
+        List<String> addresses = new ArrayList<>(shardMap.getUnerasedAddressesList());
+        addresses.addAll(shardMap.getRemovedAddressesList());
+        wipedAddresses.forEach(addresses::remove);
         return addresses.isEmpty()
                 ? List.of()
-                : List.of("Nodes that were removed while they were stopped may keep their rows. Delete their data"
-                        + " directories, and add --wiped " + String.join(",", addresses));
+                : List.of("Nodes that were removed while they were stopped, or with a set-aside/, may keep their rows."
+                        + " Delete their data, but not that of a current member at the same address, and add --wiped "
+                        + String.join(",", addresses));
     }
 
     /** Returns the failures. */

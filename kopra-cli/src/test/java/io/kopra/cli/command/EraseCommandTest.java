@@ -60,6 +60,21 @@ class EraseCommandTest {
     }
 
     @Test
+    void namesAnAddressOnceForEachRemovedNodeThatHadIt() {
+        ShardMap shardMap = ShardMap.newBuilder()
+                .addAllUnerasedAddresses(List.of("a1:7000", "b1:7000"))
+                .addRemovedAddresses("a1:7000")
+                .build();
+
+        assertThat(EraseCommand.describeRemovedNodes(shardMap, List.of("a1:7000")))
+                .singleElement()
+                .asString()
+                .endsWith("--wiped b1:7000,a1:7000");
+        assertThat(EraseCommand.describeRemovedNodes(shardMap, List.of("a1:7000", "b1:7000", "a1:7000")))
+                .isEmpty();
+    }
+
+    @Test
     void namesOnlyTheNodeThatKeepsRecoveredShards() {
         ShardMap shardMap = ShardMap.newBuilder()
                 .addMembers(Member.newBuilder().setNodeName("a1").setKeepsRecoveredData(true))

@@ -60,6 +60,11 @@ public interface Storage {
         return 0;
     }
 
+    /** Returns whether the data directory has data that was set aside, or cannot be listed. */
+    default boolean hasSetAsideData() {
+        return false;
+    }
+
     /** Returns by how much the store can grow before {@link #isDiskFull}. */
     default long getFreeBytes() {
         return 0;

@@ -7,6 +7,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.MemberLifecycle;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
@@ -28,6 +29,7 @@ final class MapEditor {
     private final Map<Integer, Member> members = new TreeMap<>();
     private final List<Shard> shards;
     private final List<String> removedAddresses;
+    private final List<String> unerasedAddresses;
     private int lastMemberId;
     private int recoveryMemberId;
     private boolean hasBlockLayout;
@@ -42,6 +44,7 @@ final class MapEditor {
         original.getMembersList().forEach(member -> members.put(member.getMemberId(), member));
         shards = new ArrayList<>(original.getShardsList());
         removedAddresses = new ArrayList<>(original.getRemovedAddressesList());
+        unerasedAddresses = new ArrayList<>(original.getUnerasedAddressesList());
         lastMemberId = original.getLastMemberId();
         recoveryMemberId = original.getRecoveryMemberId();
         hasBlockLayout = original.getHasBlockLayout();
@@ -65,14 +68,21 @@ final class MapEditor {
 
     /** Adds {@code member} under a new id, and returns that id. */
     int addMember(Member.Builder member) {
-        removedAddresses.remove(member.getAddress());
+        reuseAddress(member.getAddress());
         updateMember(member.setMemberId(++lastMemberId));
         return lastMemberId;
     }
 
     void setAddress(Member member, String address) {
-        removedAddresses.remove(address);
+        reuseAddress(address);
         updateMember(member.toBuilder().setAddress(address));
+    }
+
+    /** The removed member that had {@code address} is no longer reachable there, but its disk may still exist. */
+    private void reuseAddress(String address) {
+        if (removedAddresses.remove(address)) {
+            recordUnerasedAddress(address);
+        }
     }
 
     void removeMember(int memberId) {
@@ -104,9 +114,19 @@ final class MapEditor {
     }
 
     void recordRemovedAddress(String address) {
-        removedAddresses.add(address);
-        if (removedAddresses.size() > MAX_REMOVED_ADDRESSES) {
-            removedAddresses.removeFirst();
+        appendAddress(removedAddresses, address);
+    }
+
+    void recordUnerasedAddress(String address) {
+        if (ClusterVersions.getVersion(original) >= ClusterVersions.RELEASE_0_7) {
+            appendAddress(unerasedAddresses, address);
+        }
+    }
+
+    private static void appendAddress(List<String> addresses, String address) {
+        addresses.add(address);
+        if (addresses.size() > MAX_REMOVED_ADDRESSES) {
+            addresses.removeFirst();
         }
     }
 
@@ -297,6 +317,8 @@ final class MapEditor {
                 .addAllShards(shards)
                 .clearRemovedAddresses()
                 .addAllRemovedAddresses(removedAddresses)
+                .clearUnerasedAddresses()
+                .addAllUnerasedAddresses(unerasedAddresses)
                 .setLastMemberId(lastMemberId)
                 .setHasBlockLayout(hasBlockLayout)
                 .setRecoveryMemberId(recoveryMemberId);

@@ -347,7 +347,7 @@ final class MapPlanner {
             Member receiver = owner;
             if (owner.getIsAbandoned()) {
                 targetId = chooseSubstituteId(memberId, owners);
-            } else if (memberId != targetId
+            } else if ((memberId != targetId || moves.isCopyBlockedByFullDisk(index, site))
                     && !(moves.isMoving(index, site) && editor.findLearnerId(index, site) == targetId)
                     && !limits.hasDiskSpace(owner, index)) {
                 targetId = chooseTargetWithSpace(index, owner, ownersById, limits);
@@ -369,13 +369,16 @@ final class MapPlanner {
 
     /**
      * Returns the member that takes a shard for which {@code owner} has no disk space, or {@code NO_MEMBER}. The shard stays with
-     * another owner. It leaves a member that is absent or gives up its shards, for the owner with the most free space.
+     * another owner. It leaves a member that is absent, gives up its shards or has no space for the rest of its copy, for the owner
+     * with the most free space.
      */
     private int chooseTargetWithSpace(int index, Member owner, Map<Integer, Member> ownersById, MoveLimits limits) {
         int site = owner.getSite();
         int memberId = editor.getShard(index).getMemberIds(site);
         boolean isMoving = moves.isMoving(index, site);
-        if (ownersById.containsKey(memberId) && !(isMoving && moves.isDownOrFull(memberId))) {
+        if (ownersById.containsKey(memberId)
+                && !(isMoving && moves.isDownOrFull(memberId))
+                && !moves.isCopyBlockedByFullDisk(index, site)) {
             return ShardRecords.NO_MEMBER;
         }
         int learnerId = editor.findLearnerId(index, site);
@@ -396,7 +399,8 @@ final class MapPlanner {
         return !owner.getIsAbandoned()
                 && TargetShards.getShards(owner).stream()
                         .allMatch(index -> ShardRecords.getVoterId(editor.getShard(index), site) == owner.getMemberId()
-                                && editor.findLearnerId(index, site) == ShardRecords.NO_MEMBER);
+                                && editor.findLearnerId(index, site) == ShardRecords.NO_MEMBER
+                                && !moves.isCopyBlockedByFullDisk(index, site));
     }
 
     /**
@@ -493,6 +497,10 @@ final class MapPlanner {
                 editor.removeMember(member.getMemberId());
                 if (!observations.isLive(member.getMemberId())) {
                     editor.recordRemovedAddress(member.getAddress());
+                } else if (member.getKeepsRecoveredData()
+                        || member.getIsAbandoned()
+                        || observations.keepsDataAfterRemoval(member.getMemberId())) {
+                    editor.recordUnerasedAddress(member.getAddress());
                 }
             }
         }

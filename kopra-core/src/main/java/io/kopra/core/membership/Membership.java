@@ -1,6 +1,7 @@
 package io.kopra.core.membership;
 
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
@@ -21,6 +22,7 @@ import io.kopra.core.membership.copy.Resync;
 import io.kopra.core.membership.copy.ShardCleaner;
 import io.kopra.core.membership.copy.ShardCopier;
 import io.kopra.core.membership.startup.LostRowsPolicy;
+import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.Call;
@@ -345,6 +347,7 @@ public final class Membership {
             MemberReport.Builder report = MemberReport.newBuilder()
                     .setControllerId(probe.getControllerId())
                     .setHasUncheckedShards(cleaner.hasUncheckedShards())
+                    .setKeepsDataAfterRemoval(keepsDataAfterRemoval())
                     .setIsDiskFull(runtime.isDiskFull())
                     .setStoredBytes(runtime.environment().storage().getStoredBytes())
                     .setFreeBytes(runtime.environment().storage().getFreeBytes())
@@ -352,6 +355,15 @@ public final class Membership {
             copier.fillReport(report);
             sendMessage(senderId, Lane.CONTROL, MembershipMessage.newBuilder().setMemberReport(report));
         }
+    }
+
+    /** Reads the disk only in the last step of a removal. */
+    private boolean keepsDataAfterRemoval() {
+        Member member = ShardRecords.findMemberById(topology.getShardMap(), topology.getMemberId());
+        return member != null
+                && member.getState() == MemberState.LEAVING
+                && !cleaner.hasUncheckedShards()
+                && (runtime.environment().storage().hasSetAsideData() || Runs.hasSavedCopies(runtime));
     }
 
     private void sendMessage(int memberId, Lane lane, MembershipMessage.Builder builder) {

@@ -56,6 +56,11 @@ record Observations(
         return report != null && report.getHasUncheckedShards();
     }
 
+    boolean keepsDataAfterRemoval(int memberId) {
+        MemberReport report = liveReports.get(memberId);
+        return report != null && report.getKeepsDataAfterRemoval();
+    }
+
     boolean hasLearned(int memberId, int shard) {
         MemberReport report = liveReports.get(memberId);
         return report != null && report.getLearnedShardsList().contains(shard);

@@ -151,6 +151,16 @@ final class ShardMoves {
                 || (observations.isLive(memberId) && !observations.canJoin(memberId));
     }
 
+    /** Returns whether the site's member has a full disk, and so cannot end its backfill, or its join in place of a silent member. */
+    boolean isCopyBlockedByFullDisk(int index, int site) {
+        Shard shard = editor.getShard(index);
+        int memberId = shard.getMemberIds(site);
+        return observations.isLive(memberId)
+                && !observations.canJoin(memberId)
+                && !shard.getIsRecovering()
+                && (isJoining(index, site) ? isMoving(index, site) : ShardRecords.findBackfill(shard, site) != null);
+    }
+
     /** Replaces a joining member that is down, or has a full disk or no range here, by the owner or the former voter. */
     private void redirectJoin(int index, int site, int ownerId) {
         Shard shard = editor.getShard(index);

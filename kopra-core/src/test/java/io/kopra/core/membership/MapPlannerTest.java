@@ -14,6 +14,7 @@ import io.kopra.api.proto.Replacement;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.MemberReport;
@@ -42,6 +43,7 @@ class MapPlannerTest {
 
     private final Map<String, Integer> capacitiesInShards = new HashMap<>();
     private final Set<String> fullNodeNames = new HashSet<>();
+    private final Set<String> setAsideNodeNames = new HashSet<>();
     private final Set<Integer> downIds = new HashSet<>();
     private final Set<Integer> deadIds = new HashSet<>();
     private final Map<Integer, List<Integer>> skippedIds = new HashMap<>();
@@ -320,6 +322,57 @@ class MapPlannerTest {
         IntStream.range(0, 60).forEach(_ -> planOnce(Map.of()));
 
         assertThat(countStoredShards(getMember("a2"))).isEqualTo(64);
+    }
+
+    @Test
+    void deadMembersShardsLeaveAVoterWhoseDiskBecomesFullDuringItsBackfill() {
+        shardMap = createMap(3, 3, 96);
+        stallsBackfills = true;
+        downIds.add(getMember("a0").getMemberId());
+        deadIds.addAll(downIds);
+        IntStream.range(0, 20).forEach(_ -> planOnce(Map.of()));
+        assertThat(countStoredShards(getMember("a1"))).isEqualTo(48);
+
+        fullNodeNames.add("a1");
+        IntStream.range(0, 20).forEach(_ -> planOnce(Map.of()));
+
+        assertThat(countStoredShards(getMember("a1"))).isEqualTo(32);
+        assertThat(countStoredShards(getMember("a2"))).isEqualTo(64);
+        long version = shardMap.getVersion();
+        planOnce(Map.of());
+        assertThat(shardMap.getVersion()).isEqualTo(version);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 0", "3, 1"})
+    void mapRecordsTheReusedAddressOfAStoppedAndRemovedMember(int clusterVersion, int expectedCount) {
+        shardMap = shardMap.toBuilder()
+                .setClusterVersion(clusterVersion)
+                .addAllRemovedAddresses(List.of("added:1", "changed:1"))
+                .build();
+
+        addNode("added", 0);
+        applyChange(MembershipChange.newBuilder()
+                .setSetAddress(Member.newBuilder().setNodeName("a1").setAddress("changed:1")));
+
+        assertThat(shardMap.getRemovedAddressesList()).isEmpty();
+        assertThat(shardMap.getUnerasedAddressesList()).hasSize(2 * expectedCount);
+    }
+
+    @Test
+    void mapRecordsOnlyTheRunningMemberThatKeepsDataAfterItsRemoval() {
+        shardMap = shardMap.toBuilder()
+                .setClusterVersion(ClusterVersions.RELEASE_0_7)
+                .build();
+        setAsideNodeNames.add("a0");
+
+        for (String nodeName : List.of("a0", "b0")) {
+            applyChange(MembershipChange.newBuilder().setDecommission(nodeName));
+            settleMap();
+        }
+
+        assertThat(shardMap.getMembersCount()).isEqualTo(8);
+        assertThat(shardMap.getUnerasedAddressesList()).containsExactly("a0:1");
     }
 
     @Test
@@ -685,6 +738,7 @@ class MapPlannerTest {
                 : stallsBackfills ? countShardsWithRows(member) : countStoredShards(member);
         int capacity = capacitiesInShards.getOrDefault(member.getNodeName(), shardMap.getShardsCount());
         return MemberReport.newBuilder()
+                .setKeepsDataAfterRemoval(setAsideNodeNames.contains(member.getNodeName()))
                 .setIsDiskFull(fullNodeNames.contains(member.getNodeName()))
                 .setStoredBytes(shardCount * SHARD_BYTES)
                 .setFreeBytes((capacity - shardCount) * SHARD_BYTES);

@@ -164,11 +164,15 @@ public final class Runs {
         return runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7);
     }
 
+    /** Returns whether the store has a saved copy for which {@link #discardData} sets the data aside. */
+    public static boolean hasSavedCopies(NodeRuntime runtime) {
+        return SavedCopies.readRecords(runtime).stream()
+                .anyMatch(record -> record.getStage() != SavedCopyRecord.Stage.RETAINED);
+    }
+
     /** Has the host delete the data, or set it aside. */
     public static void discardData(NodeRuntime runtime, PendingDiscard discard) {
-        if (discard.getIsRedundant()
-                && SavedCopies.readRecords(runtime).stream()
-                        .allMatch(record -> record.getStage() == SavedCopyRecord.Stage.RETAINED)) {
+        if (discard.getIsRedundant() && !hasSavedCopies(runtime)) {
             runtime.environment().dataLossHandler().handleRemoval(discard.getReason());
         } else {
             runtime.environment().dataLossHandler().accept(discard.getReason());

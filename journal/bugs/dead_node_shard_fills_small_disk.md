@@ -13,4 +13,7 @@ It later returns by an ordinary move, for which `OversizedShards` applies.
 
 **Cost.** A disk that another program fills during a backfill causes two more copies of those shards. The return of the large shard fills the disk once more, as `move_refills_small_disk` describes.
 
+**What remains.** The shard now moves, and the dead member is removed. But the copy has grown the WAL, whose files are reused and not deleted. In the report's script they take 129 MiB of a disk of 520 MiB,
+so 371 MiB are free where 375 would end the full state, and the script still fails. Deleting spare WAL files on a full disk was not tried: deletes need them when no space is free.
+
 **Test.** `MapPlannerTest.deadMembersShardsLeaveAVoterWhoseDiskBecomesFullDuringItsBackfill`.

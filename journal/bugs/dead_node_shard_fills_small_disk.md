@@ -14,6 +14,6 @@ It later returns by an ordinary move, for which `OversizedShards` applies.
 **Cost.** A disk that another program fills during a backfill causes two more copies of those shards. The return of the large shard fills the disk once more, as `move_refills_small_disk` describes.
 
 **What remains.** The shard now moves, and the dead member is removed. But the copy has grown the WAL, whose files are reused and not deleted. In the report's script they take 129 MiB of a disk of 520 MiB,
-so 371 MiB are free where 375 would end the full state, and the script still fails. Deleting spare WAL files on a full disk was not tried: deletes need them when no space is free.
+so 371 MiB are free where 375 would end the full state, and the script still fails. With a disk of 620 MiB and a shard of 360 MiB it holds, and the fault tolerance returns. Deleting spare WAL files on a full disk was not tried: deletes need them when no space is free.
 
-**Test.** `MapPlannerTest.deadMembersShardsLeaveAVoterWhoseDiskBecomesFullDuringItsBackfill`.
+**Tests.** `MapPlannerTest.deadMembersShardsLeaveAVoterWhoseDiskBecomesFullDuringItsBackfill`, and the expected failure `WriteAheadLogTest.deletesSomeSpareSegmentsOnAFullDisk`.

@@ -8,6 +8,7 @@ import com.sun.management.ThreadMXBean;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.proto.WalBatch;
+import io.kopra.junit.KnownBug;
 import io.kopra.storage.DataDamageException;
 import io.kopra.storage.DiskFullException;
 import io.kopra.storage.FaultyDirectory;
@@ -52,6 +53,21 @@ class WriteAheadLogTest {
             directory.getContent(Segment.formatName(1 + slot / 8))[slot % 8 * BLOCK_BYTES + 17] ^= 4;
             assertThatThrownBy(() -> recoverLog(1), "block %d", blockIndex).isInstanceOf(DataDamageException.class);
         }
+    }
+
+    /** The segments that a shard's copy has added can keep a small disk full after the shard has left. */
+    @Test
+    @KnownBug(name = "dead_node_shard_fills_small_disk", failure = "the free space after the release")
+    void deletesSomeSpareSegmentsOnAFullDisk() throws IOException {
+        writeBatches(1, 40);
+        directory.setCapacityBytes(Long.MAX_VALUE - directory.measureFreeBytes());
+
+        log.releaseSegments(41);
+        log.prepareSegment();
+
+        assertThat(directory.measureFreeBytes())
+                .as("the free space after the release")
+                .isPositive();
     }
 
     @Test

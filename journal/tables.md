@@ -19,7 +19,7 @@ A unique index has the same keys as any other, and a write scans for one entry. 
 During a build, deleting a row that had no entry yet would then have deleted the entry of its duplicate.
 
 A global entry is only a hint, so the reader checks it against the row. That leaves missing entries. A restore can bring back a row whose entry was deleted,
-so the schema keeps the reset token, and a new one restarts the build. The restore [starts that build](bugs/global_index_misses_rows_after_restore.md); a recovery does not.
+so the schema keeps the reset token, and a new one restarts the build. Nothing starts that build by itself.
 
 ## Cost
 

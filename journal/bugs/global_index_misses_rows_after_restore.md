@@ -1,6 +1,6 @@
 # global_index_misses_rows_after_restore, global_index_keeps_deleted_values
 
-Both are **partly fixed**.
+Both are **open**. The fix below was built in 16b8d0f5, and [undone](#why-it-was-undone) but for the change of `buildIndexes`.
 
 **Found by** a model that listed the manual's caveats.
 
@@ -42,3 +42,16 @@ certificate can also write lends it its prefix, for keys of the form of an entry
 A row's entries in one index are now limited to 16 MiB before they are allocated. The built-in procedures accept at most 32 fields.
 
 **Test.** `GlobalIndexMaintenanceTest` has the rebuild, the deletion, and forged definitions. `KnownBackupBugsTest` has both fixes on a node, and expected failures for the second and third open cases.
+
+## Why it was undone
+
+An independent model broke it on real processes within a quarter of an hour. Its own checks held: exact entry counts under load with kills, 586 deletions and 21 restores, and forged definitions stayed inside their prefix.
+
+| Regression | Repair that was considered |
+|---|---|
+| `index_definition_exhausts_node_heap`: a certificate with a prefix, and no jar, ended a majority of the nodes. A field path of 2,000 steps copies its row at each step, and an argument of 12 MB is parsed before any check. As a queued message, it did so again after each restart | Limits on the path and the argument. By reading, the schema row and a packed repeated field would still expand outside any memory account, and nothing can stop these procedures |
+| `inspection_copy_breaks_global_index`: a restore into another group put the copy's rows in the index, so readers with a prefix got `PERMISSION_DENIED` | Rebuild only in the backup's own group |
+| By reading: a timer's authority that was [forged under 0.6.0](restored_timer_escapes_prefix.md) would be used at an admin's restore or deletion, with no resume by an operator | None found; such a timer cannot be recognized |
+
+The first and the third are worse than the bugs. A next attempt should evaluate a client's definition only in a child process, or outside the nodes, and trust only timers that have a key id of cluster version 3.
+The test of what was kept is `TableTest.buildWritesNoGlobalIndexThatItsTableDoesNotDeclare`.

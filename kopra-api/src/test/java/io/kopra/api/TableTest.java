@@ -297,6 +297,19 @@ class TableTest {
     }
 
     @Test
+    void buildWritesNoGlobalIndexThatItsTableDoesNotDeclare() {
+        Order.Builder order = createOrder(1, "x").toBuilder();
+        order.getAddressBuilder().setCity("Oslo");
+        runTransaction(transaction -> INDEXED.putRow(transaction, order.build()));
+        indexGroups.rows.clear();
+        resetToken = 99;
+
+        assertThat(computeInTransaction(PLAIN::buildIndexes)).isTrue();
+
+        assertThat(listGlobalIds()).isEmpty();
+    }
+
+    @Test
     void emptyGroupHasEveryIndexAndIsNotWrittenByABuild() {
         BufferedTransaction transaction = openTransaction();
 

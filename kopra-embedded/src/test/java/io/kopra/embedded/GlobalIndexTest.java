@@ -36,9 +36,7 @@ class GlobalIndexTest {
             }
             waitForGroups(reader, "first", List.of("a", "b", "c", "d"));
 
-            // A delete that bypasses the table leaves a stale entry.
-            client.runTransaction("a", TIMEOUT, transaction -> transaction.deleteRow(MEMBERS.createKey(7)))
-                    .requireCommitted();
+            client.deleteGroup("a", TIMEOUT).requireCommitted();
             putMember(client, "b", "second");
 
             assertThat(listGroups(reader, Selection.matchPrefix("first"))).containsExactly("c", "d");

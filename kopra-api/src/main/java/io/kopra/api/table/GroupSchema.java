@@ -94,9 +94,6 @@ final class GroupSchema {
         for (IndexLayout layout : declared.layouts) {
             if (findIndex(layout.definition().getName()) < 0) {
                 schema = schema.withState(schema.layouts.size(), startBuild(transaction, layout));
-                if (layout.isGlobal()) {
-                    declared.scheduleMaintenance(transaction, layout);
-                }
             }
         }
         for (int position = 0; position < layouts.size(); position++) {
@@ -107,21 +104,6 @@ final class GroupSchema {
         if (!Objects.equals(schema, this)) {
             schema.writeSchema(transaction);
         }
-        return schema;
-    }
-
-    /** Sets the timer of {@link IndexMaintenance}. {@code layout} must be the caller's own declaration, and not a stored one. */
-    void scheduleMaintenance(Transaction transaction, IndexLayout layout) {
-        IndexMaintenance.scheduleTimer(transaction, tableName, message.getPrimaryKeyList(), layout.definition());
-    }
-
-    /** Restarts the build of one global index after a reset. */
-    GroupSchema restartIfReset(Transaction transaction, int position) {
-        if (!needsRestart(transaction, position)) {
-            return this;
-        }
-        GroupSchema schema = withState(position, startBuild(transaction, layouts.get(position)));
-        schema.writeSchema(transaction);
         return schema;
     }
 

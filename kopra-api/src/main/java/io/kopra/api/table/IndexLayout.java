@@ -36,16 +36,10 @@ record IndexLayout(IndexDefinition definition, Key keyPrefix) {
             List<Object> values = EncodedRows.extractValues(row, field);
             Limits.checkLimit("The number of values of an indexed field", values.size(), Limits.MAX_MUTATIONS);
             List<Key> extendedKeys = new ArrayList<>(keys.size() * values.size());
-            long byteCount = 0;
             for (Key key : keys) {
-                for (Object value : values.size() > 1 ? new LinkedHashSet<>(values) : values) {
+                for (Object value : values) {
                     Key extendedKey = key.appendElements(value);
                     checkKeySize(extendedKey);
-                    byteCount += extendedKey.bytes().size();
-                    Limits.checkLimit(
-                            "The size in bytes of a row's entries in one index",
-                            byteCount,
-                            Limits.MAX_TRANSACTION_BYTES);
                     extendedKeys.add(extendedKey);
                 }
             }

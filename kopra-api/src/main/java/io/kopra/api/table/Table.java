@@ -156,19 +156,13 @@ public final class Table<R extends Message> {
             return true;
         }
         GroupSchema schema = readSchema(transaction).registerIndexes(transaction, declaredSchema);
-        List<IndexLayout> declaredLayouts = declaredSchema.getLayouts();
-        for (IndexLayout layout : declaredLayouts) {
-            if (layout.isGlobal()
-                    && transaction.getTimer(IndexMaintenance.createTimerKey(
-                                    name, layout.definition().getName()))
-                            == null) {
-                declaredSchema.scheduleMaintenance(transaction, layout);
-            }
-        }
         // A job has an admin's permissions, and any writer of the group can make the stored schema name another
         // tenant's groups.
         return new IndexBuilder(transaction, keyPrefix)
-                .runStep(schema, layout -> !layout.isGlobal() || declaredLayouts.contains(layout));
+                .runStep(
+                        schema,
+                        layout -> !layout.isGlobal()
+                                || declaredSchema.getLayouts().contains(layout));
     }
 
     /**
@@ -180,9 +174,7 @@ public final class Table<R extends Message> {
         int position = schema.findIndex(indexName);
         if (position >= 0) {
             IndexLayout layout = schema.getLayouts().get(position);
-            if (layout.isGlobal()) {
-                transaction.cancelCall(IndexMaintenance.createTimerKey(name, indexName));
-            } else {
+            if (!layout.isGlobal()) {
                 transaction.deleteRange(layout.keyPrefix().getPrefixRange());
             }
             schema.withoutIndex(position).writeSchema(transaction);

@@ -7,7 +7,6 @@ import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Timer;
-import io.kopra.api.table.IndexMaintenance;
 import io.kopra.backup.BackupRestorer;
 import io.kopra.backup.ClusterControl;
 import io.kopra.backup.RestoreRunIds;
@@ -140,7 +139,6 @@ final class BackupRestoreCommand implements KopraCommand {
                     repository, backup, clusterId, terminal, () -> restorer.restoreGroup(runId, source, target));
             boolean hasTimers =
                     client.listTimers(target, KeyRanges.ALL_KEYS, options.connection.getTimeout()).timers().stream()
-                            .filter(timer -> !IndexMaintenance.isMaintenanceTimer(timer.getKey()))
                             .anyMatch(Timer::getIsSuspended);
             return createResult(
                     backup,

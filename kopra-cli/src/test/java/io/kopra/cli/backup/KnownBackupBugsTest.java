@@ -3,8 +3,6 @@ package io.kopra.cli.backup;
 import static io.kopra.cli.backup.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.proto.Member;
@@ -22,7 +20,6 @@ import io.kopra.junit.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -30,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The open bugs of backups, restores and erasure that need a running node, and the fixed parts of those bugs. */
+/** The open bugs of backups, restores and erasure that need a running node. */
 @Timeout(180)
 @Tag("slow")
 class KnownBackupBugsTest {
@@ -60,6 +57,7 @@ class KnownBackupBugsTest {
     }
 
     @Test
+    @KnownBug(name = "global_index_misses_rows_after_restore", failure = "the matches after the restore")
     void globalIndexFindsARestoredRow() throws InterruptedException {
         putMember("first");
         cluster.runBackupCommand(0, "create", repositoryOption);
@@ -75,45 +73,7 @@ class KnownBackupBugsTest {
     }
 
     @Test
-    @KnownBug(name = "global_index_misses_rows_after_restore", failure = "the matches after the restore")
-    void globalIndexFindsARowAfterTheRestoreOfItsOwnGroup() throws InterruptedException {
-        putMember("first");
-        cluster.runBackupCommand(0, "create", repositoryOption);
-        putMember("second");
-
-        cluster.runBackupCommand(0, "restore", repositoryOption, "--group=" + INDEX_GROUP_PREFIX + 0);
-        waitForDeliveries();
-
-        assertThat(new GlobalIndexReader<>(client, MEMBERS.getGlobalIndex("address"))
-                        .readRows(Selection.matchPrefix("second"), TIMEOUT))
-                .as("the matches after the restore")
-                .hasSize(1);
-    }
-
-    @Test
-    @KnownBug(name = "global_index_keeps_deleted_values", failure = "the index's entry count after the deletion")
-    void deletionOfALargeGroupRemovesItsValuesFromAGlobalIndex() throws InterruptedException {
-        for (List<Integer> memberIds :
-                Lists.partition(IntStream.range(0, 10_001).boxed().toList(), 500)) {
-            List<Member> members = memberIds.stream()
-                    .map(memberId -> Member.newBuilder()
-                            .setMemberId(memberId)
-                            .setAddress("private-address")
-                            .build())
-                    .toList();
-            client.runTransaction(GROUP_ID, TIMEOUT, transaction -> MEMBERS.putRows(transaction, members))
-                    .requireCommitted();
-        }
-
-        client.deleteGroup(GROUP_ID, TIMEOUT).requireCommitted();
-        waitForDeliveries();
-
-        assertThat(listIndexKeys())
-                .as("the index's entry count after the deletion")
-                .isEmpty();
-    }
-
-    @Test
+    @KnownBug(name = "global_index_keeps_deleted_values", failure = "the index's keys after the erasure")
     void erasureRemovesADeletedGroupsValuesFromAGlobalIndex() throws InterruptedException {
         putMember("private-address");
         assertThat(listIndexKeys()).anyMatch(key -> key.contains("private-address"));
@@ -125,25 +85,6 @@ class KnownBackupBugsTest {
         assertThat(listIndexKeys())
                 .as("the index's keys after the erasure")
                 .noneMatch(key -> key.contains("private-address"));
-    }
-
-    @Test
-    void erasureDiscardsTheDeadLetterOfADeletionsOwnMessage() throws InterruptedException {
-        String indexGroupId = INDEX_GROUP_PREFIX + 0;
-        putMember("private-address");
-        client.deleteGroup(indexGroupId, TIMEOUT).requireCommitted();
-        client.deleteGroup(GROUP_ID, TIMEOUT).requireCommitted();
-        putValue(GROUP_ID);
-        waitForDeliveries();
-        assertThat(client.listDeadLetters(indexGroupId, ByteString.EMPTY, TIMEOUT)
-                        .entries())
-                .hasSize(1);
-
-        cluster.eraseDeletedData(0);
-
-        assertThat(client.listDeadLetters(indexGroupId, ByteString.EMPTY, TIMEOUT)
-                        .entries())
-                .isEmpty();
     }
 
     @Test

@@ -51,7 +51,7 @@ public final class ErasureSweeper {
     /** {@code sequencePosition} is that of its message at the sender, or 0 if that is unknown. */
     private record Letter(ByteString id, long sequencePosition) {
         boolean isOfDeletedData(DeletionState sender) {
-            return sender.getIsDeleted() || (sequencePosition != 0 && sequencePosition <= sender.getSequencePosition());
+            return sender.getIsDeleted() || (sequencePosition != 0 && sequencePosition < sender.getSequencePosition());
         }
     }
 
@@ -127,7 +127,6 @@ public final class ErasureSweeper {
                         + String.join(", ", receiverIds) + "; replay or discard those with `kopra dead-letter`";
     }
 
-    /** Includes the messages at {@code sequencePosition}: a deletion's own have the values of a global index. */
     private static boolean hasMessageBefore(long sequencePosition, RowView rows) {
         return rows
                 .scanRows(Scan.newBuilder()
@@ -136,7 +135,7 @@ public final class ErasureSweeper {
                         .build())
                 .getRowsList()
                 .stream()
-                .anyMatch(row -> OutboxKeys.decodeSequence(row.getKey()).getPosition() <= sequencePosition);
+                .anyMatch(row -> OutboxKeys.decodeSequence(row.getKey()).getPosition() < sequencePosition);
     }
 
     private void scheduleSweep() {

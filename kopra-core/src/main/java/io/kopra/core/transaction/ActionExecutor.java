@@ -29,7 +29,7 @@ final class ActionExecutor {
                 applyResult(new ActionResult(commit.getWrites(), ByteString.EMPTY), groupId, authority, entry);
             case PROCEDURE_CALL -> callProcedure(commit.getProcedureCall(), groupId, authority, entry);
             case CONDITIONAL_WRITE -> executeConditionalWrite(commit.getConditionalWrite(), groupId, authority, entry);
-            case DELETE_GROUP -> deleteGroup(groupId, authority, entry);
+            case DELETE_GROUP -> deleteGroup(groupId, entry);
             case RESOLVE_DEAD_LETTER -> resolveDeadLetter(commit.getResolveDeadLetter(), groupId, authority, entry);
             case RESTORE_CHUNK -> Restores.applyChunk(commit, groupId, authority, entry);
             // The state that the entry starts from already has the new placement.
@@ -75,7 +75,7 @@ final class ActionExecutor {
                 entry);
     }
 
-    private static ByteString deleteGroup(String groupId, Authority authority, EntryBuilder entry) {
+    private static ByteString deleteGroup(String groupId, EntryBuilder entry) {
         entry.addMutation(RowSpace.getUserSpace(entry.getContext().state()).createRangeDelete(KeyRanges.ALL_KEYS));
         ValueIndex.resetIndex(/* hasValues= */ false, entry);
         Restores.discardStagedRows(entry);
@@ -83,7 +83,6 @@ final class ActionExecutor {
         entry.getState().setIsDeleted(true);
         entry.changeResetToken();
         Inbox.deleteDeadLetters(entry);
-        GlobalIndexes.enqueueDeletes(groupId, authority, entry);
         Inbox.discardOwnMessages(groupId, entry);
         ResultEraser.startErasure(entry);
         return ByteString.EMPTY;

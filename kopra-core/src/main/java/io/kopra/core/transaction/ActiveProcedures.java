@@ -4,7 +4,6 @@ import io.kopra.api.Procedure;
 import io.kopra.api.ProcedureVersions;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ProcedureState;
-import io.kopra.api.table.IndexMaintenance;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,9 +52,6 @@ public final class ActiveProcedures {
      */
     @Nullable
     Procedure findProcedure(String name) {
-        if (name.equals(IndexMaintenance.REBUILD.getName())) {
-            return IndexMaintenance.REBUILD;
-        }
         Map<String, Procedure> procedures = proceduresByName;
         if (procedures == null) {
             throw new ProcedureAbortedException(

@@ -342,7 +342,7 @@ public final class Evaluator {
 
     private Evaluation decideDelivery(Call call, EvaluationContext context, @Nullable RequestError refusal) {
         Delivery delivery = call.getDelivery();
-        EntryBuilder entry = createEntry(call, context);
+        EntryBuilder entry = new EntryBuilder(context, call);
         DeliveryMark mark = Inbox.readMark(call, delivery.getSequence(), entry);
         if (Inbox.coversMessage(mark, delivery.getSequence())) {
             return new Evaluation.Answer(context.createResponse().build());

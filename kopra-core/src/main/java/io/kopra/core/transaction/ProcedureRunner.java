@@ -47,18 +47,6 @@ final class ProcedureRunner {
                     .setIsRetryable(true)
                     .build());
         }
-        return executeProcedure(procedure, call, groupId, version, userRows, timers, control);
-    }
-
-    /** The same for a {@code procedure} that the caller has selected. */
-    static ActionResult executeProcedure(
-            Procedure procedure,
-            ProcedureCall call,
-            String groupId,
-            ReadVersion version,
-            RowReader userRows,
-            TimerReader timers,
-            CallControl control) {
         if (procedure instanceof ControlledProcedure controlled) {
             control.reserveWriteBytes(controlled.getReservedReadBytes());
         }

@@ -12,7 +12,7 @@ import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.StoredTimer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -27,7 +27,7 @@ final class RestoredTimers {
     static void stageTimers(RestoreChunk chunk, String groupId, Authority callerAuthority, EntryBuilder entry) {
         TimerRows layout = TimerRows.getStagingRows(entry.getContext().state());
         boolean hasEarlierTimers = entry.getState().hasStagedTimers();
-        Map<ByteString, StoredTimer> chunkTimers = new LinkedHashMap<>();
+        Map<ByteString, StoredTimer> chunkTimers = new HashMap<>();
         for (Row row : chunk.getTimerRowsList()) {
             StoredTimer timer = parseTimer(row, chunk.getGeneration() == 0, groupId, callerAuthority);
             if (chunkTimers.containsKey(row.getKey())
@@ -50,9 +50,6 @@ final class RestoredTimers {
             checkBackupHasNoPendingTimer(chunk);
         } else if (chunk.getIsLast() && chunk.getGeneration() == 0) {
             removeQueuedTimers(chunkTimers, layout, entry);
-            if (!chunk.getIsDeleted()) {
-                GlobalIndexes.enqueueRebuilds(chunkTimers, groupId, callerAuthority, entry);
-            }
         }
     }
 

@@ -79,7 +79,7 @@ final class Restores {
         RestoredTransactions.stageRecords(chunk, authority, entry);
         RestoredTimers.stageTimers(chunk, groupId, authority, entry);
         if (chunk.getIsLast()) {
-            switchSpaces(chunk, groupId, authority, entry);
+            switchSpaces(chunk, groupId, entry);
             if (!chunk.hasStoredState()) {
                 RestoredTransactions.expireGeneratedIds(new TransactionId(commit.getTransactionId()), entry);
             }
@@ -107,7 +107,7 @@ final class Restores {
                 && !chunk.getDiscardsStagedRows();
     }
 
-    private static void switchSpaces(RestoreChunk lastChunk, String groupId, Authority authority, EntryBuilder entry) {
+    private static void switchSpaces(RestoreChunk lastChunk, String groupId, EntryBuilder entry) {
         entry.addMutation(RowSpace.getUserSpace(entry.getContext().state()).createRangeDelete(KeyRanges.ALL_KEYS));
         ValueIndexBuilder.resetForRestore(lastChunk, entry);
         RestoredTimers.switchTimers(entry);
@@ -116,7 +116,6 @@ final class Restores {
         if (lastChunk.getIsDeleted()) {
             if (lastChunk.getGeneration() == 0) {
                 Inbox.deleteDeadLetters(entry);
-                GlobalIndexes.enqueueDeletes(groupId, authority, entry);
                 Inbox.discardOwnMessages(groupId, entry);
             }
             ResultEraser.startErasure(entry);

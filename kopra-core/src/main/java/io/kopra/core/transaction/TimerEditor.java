@@ -14,7 +14,6 @@ import io.kopra.api.proto.QueueMessage;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.TimerChange;
-import io.kopra.api.table.IndexMaintenance;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.Call;
@@ -131,8 +130,7 @@ final class TimerEditor {
         if (previous != null) {
             removeTimer(timerKey, previous);
         }
-        // Each table with a global index sets a maintenance timer, also in a cluster whose version refuses timers.
-        if (change.hasSchedule() && (entry.storesVersion3Fields() || !IndexMaintenance.isMaintenanceTimer(timerKey))) {
+        if (change.hasSchedule()) {
             addTimer(
                     timerKey,
                     change.getSchedule().getDueMillis(),

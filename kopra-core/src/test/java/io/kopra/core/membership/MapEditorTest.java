@@ -9,9 +9,9 @@ import io.kopra.junit.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class MapEditorTest {
-    /** {@code erase-deleted} knows the disks of removed nodes only from {@code removed_addresses}. */
+    /** Before cluster version 3, {@code erase-deleted} knows the disks of removed nodes only from {@code removed_addresses}. */
     @Test
-    @KnownBug(name = "reused_address_hides_removed_node", failure = "the removed addresses")
+    @KnownBug(name = "erasure_misses_old_disks", failure = "the removed addresses")
     void keepsARemovedAddressThatAnotherNodeTakes() {
         MapEditor editor = new MapEditor(ShardMap.newBuilder()
                 .setVersion(1)

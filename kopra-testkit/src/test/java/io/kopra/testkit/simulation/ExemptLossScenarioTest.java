@@ -5,10 +5,15 @@ import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.MembershipChange;
+import io.kopra.core.proto.NodeMessage;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.fault.Operator;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** Runs the checks without their exemption for tails. */
@@ -97,5 +102,76 @@ class ExemptLossScenarioTest {
         finishJoins.run();
 
         losses.repairAndAuditCluster();
+    }
+
+    /** Seed 81004159: only the joining witness C has the stable position that the restored full sites lack. */
+    @Test
+    void forcedStartReportsTheLostRowsThatOnlyAJoinerProves() {
+        LossScript losses = LossScript.startCluster(2, 2, 2);
+        ScriptedCluster script = losses.script();
+        Runnable finishJoins = new MoveScript(script).holdJoins();
+        String groupId = losses.findGroupId(true);
+        List<Machine> voters = losses.listVoters(groupId).subList(A, C);
+        rollBackVotersDuringJoin(losses, groupId);
+
+        voters.forEach(losses::forceStart);
+        script.runFor(LEASE_NANOS / 4);
+        losses.rebootMachines(voters);
+        script.runFor(5 * LEASE_NANOS);
+
+        assertThat(voters)
+                .extracting(voter -> Objects.requireNonNull(voter.getStatus()).getWaitingReason())
+                .anyMatch(reason -> reason.contains("no peer has the current rows"));
+        finishJoins.run();
+        losses.repairAndAuditCluster();
+    }
+
+    /** Seed 82001311: the forced voters restart after the commit of their reset token, and before they have listed the joiner. */
+    @Test
+    @KnownBug(name = "restarted_forced_start_omits_joiner", failure = "the error of the read after the forced start")
+    void forcedStartListsTheJoinerAfterARestart() {
+        LossScript losses = LossScript.startCluster(2, 2, 2);
+        ScriptedCluster script = losses.script();
+        Runnable finishJoins = new MoveScript(script).holdJoins();
+        String groupId = losses.findGroupId(false);
+        List<Machine> voters = losses.listVoters(groupId).subList(A, C);
+        Machine joiner = script.cluster.findVoter(groupId, C);
+        rollBackVotersDuringJoin(losses, groupId);
+        Runnable heal = script.addRule(transmission -> {
+            if (transmission.getFrame().getSenderMemberId() == joiner.getData().getMemberId()) {
+                transmission.dropNodeMessages(NodeMessage.KindCase.MEMBERSHIP);
+            }
+        });
+        voters.forEach(losses::forceStart);
+        script.runFor(3 * LEASE_NANOS);
+
+        heal.run();
+        losses.rebootMachines(losses.listVoters(groupId));
+        finishJoins.run();
+        new Operator(script.cluster).pollCluster();
+        script.awaitSettledMembers();
+
+        assertThat(script.submit(C, script.createRead(groupId)).awaitResponse().hasError())
+                .isFalse();
+        assertThat(script.submit(A, script.createRead(groupId)).awaitResponse().hasError())
+                .as("the error of the read after the forced start")
+                .isFalse();
+        script.auditCluster();
+    }
+
+    /** Leaves the full sites A and B without the group, and the joining witness C with its stable position. */
+    private static void rollBackVotersDuringJoin(LossScript losses, String groupId) {
+        ScriptedCluster script = losses.script();
+        List<Machine> voters = losses.listVoters(groupId).subList(A, C);
+        Machine joiner = script.cluster.findVoter(groupId, C);
+        Runnable restoreVoters = losses.backUpDisks(voters);
+        Runnable startJoiner = joiner.getData().wipeDisks();
+        new ForkedCluster(script).commitPlacement(groupId, A, List.of(A, B));
+        script.commitWrites(A, List.of(groupId), 2);
+        losses.rebootMachines(voters);
+        startJoiner.run();
+        script.runFor(10 * LEASE_NANOS);
+        restoreVoters.run();
+        script.runFor(5 * LEASE_NANOS);
     }
 }

@@ -136,12 +136,22 @@ final class ConsensusChecker {
         return epochs.getLossCount() > 0;
     }
 
-    /** Returns whether the member or a source has trimmed entries that neither of them has as rows. */
+    /**
+     * Returns whether the member or a source has trimmed entries that neither of them has as rows. The resync after a forced start
+     * also lists the joining members, so their stable positions count unless one of them has the rows.
+     */
     boolean lacksStableRows(int memberId) {
-        List<VoterImage> replicas = listVoters(IntStream.concat(
-                        IntStream.of(memberId), ShardRecords.streamSourceIds(epochs.getAdoptedRecord(memberId)))
+        Shard record = epochs.getAdoptedRecord(memberId);
+        List<Integer> sourceIds = IntStream.concat(IntStream.of(memberId), ShardRecords.streamSourceIds(record))
                 .boxed()
-                .toList());
+                .toList();
+        List<Integer> listedIds = Stream.concat(
+                        sourceIds.stream(), ShardRecords.streamJoinerIds(record).boxed())
+                .toList();
+        return lacksStableRows(listVoters(sourceIds)) || lacksStableRows(listVoters(listedIds));
+    }
+
+    private static boolean lacksStableRows(List<VoterImage> replicas) {
         return replicas.stream()
                 .anyMatch(trimmed -> replicas.stream()
                         .noneMatch(holder -> holder.hasRows

@@ -97,6 +97,21 @@ Any change of the protocol redraws a seed, so `FailingSeedScenarioTest` has thei
 - 53024821 was an error of the checks. Keying the terms by machine only moved it to a false `lost base`, since the first holder's replicas were forgotten. A disk whose member id is reused now gets an alias.
 - 53058513 fails earlier with these checks: an unforced peer that the lost entries had demoted dropped position 67, which only the skipped member also had.
 
+## Failing seeds of the default mix
+
+A second reader traced these. They are from about 4,000 seeds from 81000000 on 88fea6c2, and the seeds from 82000000 on efa7d4f5. No product code was changed for them.
+
+| Seed | Violation | Wrong | Cause | State |
+|---|---|---|---|---|
+| 81004159, 82000963 | `false data loss` | Checker | Restored full sites lack a group, and only a joining witness has its stable position. The report is true, but the check ignored joiners | Fixed; both seeds pass. `ExemptLossScenarioTest.forcedStartReportsTheLostRowsThatOnlyAJoinerProves` |
+| 82001311 | `convergence` | Product | `Resync.listsJoiners` depends on `needs_reset_token`, which the token's commit clears even if the resync is unfinished. After a restart the forced voters omit the joiner, which becomes a voter with a state of the lost history. In the script, reads at two sites then fail with `UNAVAILABLE` until a write | Open, `restarted_forced_start_omits_joiner`, with a test. A fix needs a flag that lasts until the resync ends |
+| 82003977 | `reset token` | Product | Only its proposer publishes a map. `declare-rollback` committed, its proposer had an unknown outcome, and no node adopted the map until the next change, 11 s later | Open, `committed_map_stays_unpublished`, with a test. The command has reported an error, and a late reset is safe |
+| 82007707 | `membership convergence` | Product | `CopyPage` computes `isLost` before `ignoreOtherHistories`. A forced node needs a group's rows, and the only source with rows has a conflicting history. The group is neither lost nor copied, so the node lists it forever and stays `starting` | Open, `forced_start_relists_forked_group`, without a test |
+| 82005958 | `membership convergence` | Product | At cluster version 1, two disks contradict each other and the third voter is empty. Matched by its statuses, not traced | Open, `contradicting_disks_wait_before_finalize` |
+| 82005335 | `commit rule` | Checker | `GrantTracker` kept grants of 7.2 s to a joiner's incarnation 2. A total rollback at 9.4 s made that number recur, with an earlier clock, so they counted at 18.3 s. The grants of the running process had expired | Still fails. Adding joiners to `rolledBackIncarnations` did not help |
+| 82008557 | `unsaved commit` | Checker | All three full sites were wiped while one witness retained position 1. It made its trim durable 0.2 s later, for a stable position from before the wipe. The check excuses only what a fault destroys at once | Still fails |
+| 82003250 | `unsaved commit` | Probably the checker | After two rollbacks, `recover` empties the system group while its executor, a former voter, has older rows of it. Nodes save no replica of that group, and the executor has the later map. Which disk last had position 1 was not confirmed | Still fails |
+
 ## Wrong guesses
 
 - A returned disk first withdrew the excuses of everything that any disk held. That blamed the product for a copy on an exempt member (71000111). It now withdraws only what that disk adds.

@@ -99,7 +99,7 @@ Any change of the protocol redraws a seed, so `FailingSeedScenarioTest` has thei
 
 ## Failing seeds of the default mix
 
-A second reader traced these. They are from about 4,000 seeds from 81000000 on 88fea6c2, and the seeds from 82000000 on efa7d4f5. No product code was changed for them.
+A second reader traced these. They are from about 4,000 seeds from 81000000 on 88fea6c2, and 20,000 from 82000000 (13 failures) on efa7d4f5. No product code was changed for them.
 
 | Seed | Violation | Wrong | Cause | State |
 |---|---|---|---|---|
@@ -111,6 +111,10 @@ A second reader traced these. They are from about 4,000 seeds from 81000000 on 8
 | 82005335 | `commit rule` | Checker | `GrantTracker` kept grants of 7.2 s to a joiner's incarnation 2. A total rollback at 9.4 s made that number recur, with an earlier clock, so they counted at 18.3 s. The grants of the running process had expired | Still fails. Adding joiners to `rolledBackIncarnations` did not help |
 | 82008557 | `unsaved commit` | Checker | All three full sites were wiped while one witness retained position 1. It made its trim durable 0.2 s later, for a stable position from before the wipe. The check excuses only what a fault destroys at once | Still fails |
 | 82003250 | `unsaved commit` | Probably the checker | After two rollbacks, `recover` empties the system group while its executor, a former voter, has older rows of it. Nodes save no replica of that group, and the executor has the later map. Which disk last had position 1 was not confirmed | Still fails |
+| 82013955 | `lost commit` | Product | Two forced full sites recover one group at once. c1 skips to position 3 and pulls b1's old rows for it; b1 lists that position and installs the same rows at 4. With the check bypassed, b1 serves position 4 and c1 position 3. Both have the rows of position 1; whether they converge was not established | Open, `forced_voters_recover_at_two_positions`, without a test: one script did not reach the race |
+| 82016422 | `unsaved commit` | Undecided | A learner has the last rows of a history that a total rollback has ended. 0.1 s later it drops them for a skip to position 17 of that same history, and saves no copy. The skip predates the rollback, so the learner may be unable to know | Still fails; a lead for `learner_discards_last_copy` |
+| 82015510, 82017240 | `node failure` | Checker | `ShardEpochs.getSite` throws `NullPointerException` for a member id whose site it lacks. In the first, a new member's first group record follows a `select-map`. Why the site is missing was not traced | Still fail |
+| 82016715 | `lost commit` | Undecided | After two restores of all ten disks, a rollback of three of the group's five voters, and forced starts of all, the voters have two histories. The three reset to the position 17 of an unrestored voter, while the check requires another history through position 8. Whether they saved theirs was not checked | Still fails |
 
 ## Wrong guesses
 

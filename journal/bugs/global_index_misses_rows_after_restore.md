@@ -1,6 +1,7 @@
 # global_index_misses_rows_after_restore, global_index_keeps_deleted_values
 
-Both are **open**. The fix below was built in 16b8d0f5, and [undone](#why-it-was-undone) but for the change of `buildIndexes`.
+The restore of a group with rows is fixed by [a second attempt](#the-second-attempt). Recoveries, restores of the index's own groups, and deletions are **open**.
+The first fix, below, was built in 16b8d0f5, and [undone](#why-it-was-undone) but for the change of `buildIndexes`.
 
 **Found by** a model that listed the manual's caveats.
 
@@ -55,3 +56,28 @@ An independent model broke it on real processes within a quarter of an hour. Its
 
 The first and the third are worse than the bugs. A next attempt should evaluate a client's definition only in a child process, or outside the nodes, and trust only timers that have a key id of cluster version 3.
 The test of what was kept is `TableTest.buildWritesNoGlobalIndexThatItsTableDoesNotDeclare`.
+
+## The second attempt
+
+The restore command rebuilds the entries, in ordinary transactions (`RestoredIndexes`), so no node evaluates a client's definition. A bad one can only fail the command that restores its own group, after the switch.
+
+Authority needs no timer. A writer that *declares* the index queues a registration under the index's prefix, with its own certificate: a hash of the definition and the group id (`IndexRegistration`).
+The command rebuilds only an index whose registration exists. A forged schema has none, and neither has an inspection copy. The command names what it has skipped.
+The registration is outside the restored group, so it also serves a backup from before it.
+
+| Rejected | Why |
+|---|---|
+| An existing entry of the group as the evidence | There is none after the deletion of all rows, the usual reason for a restore |
+| A registration in the index's numbered groups | A certificate for `tenant/17` could register an index with the prefix `tenant/` and 100 groups. Hence the groups `PREFIXkopra.index.N` |
+| One in each index group that gets an entry, as the condition of each message | A row for each pair of groups, and a message to a forged receiver would still create it |
+| A reader that refuses after any reset in the cluster | The restore of one mailbox would stop all queries until a job had visited every group |
+
+**What stays open.** A recovery has no list of the groups that it has set back and that have an index, short of reading every group of its shards. An index group that is set back has lost the names of its sources.
+A deletion is one request to a node, so it has no command in which this code could run, and the first attempt shows what running it in the node costs.
+
+`table_write_trusts_stored_schema` stays too. A program that does not declare an index must maintain it, and a transaction can read only its own group, where a forged definition and a true one are the same bytes.
+It could send each entry under the condition of a registration in the receiver, which is the third rejected design.
+
+**Cost.** One message for each group and global index, and again after each reset. Up to twice as many index groups. A registration stays after its group's deletion, so it can confirm a guessed id.
+
+**Test.** `RestoredIndexesTest`, and `TableTest.onlyAWriterThatDeclaresAGlobalIndexRegistersItsGroup`.

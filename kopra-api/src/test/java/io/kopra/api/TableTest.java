@@ -9,12 +9,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DescriptorProtos.FileOptions;
 import io.kopra.api.proto.QueueMessage;
+import io.kopra.api.proto.TableSchema;
 import io.kopra.api.proto.Writes;
 import io.kopra.api.table.IndexEntry;
 import io.kopra.api.table.Selection;
+import io.kopra.api.table.StoredGlobalIndex;
 import io.kopra.api.table.Table;
 import io.kopra.api.testproto.OldOrder;
 import io.kopra.api.testproto.Order;
+import io.kopra.junit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -310,6 +313,48 @@ class TableTest {
     }
 
     @Test
+    @KnownBug(name = "table_write_trusts_stored_schema", failure = "the receivers of the messages")
+    void writeSendsNothingToGroupsThatOnlyAForgedSchemaNames() throws Exception {
+        runTransaction(transaction -> INDEXED.putRow(transaction, createOrder(1, "x")));
+        Key schemaKey = Key.fromElements("kopra.table", "order");
+        TableSchema.Builder schema =
+                TableSchema.newBuilder().mergeFrom(openTransaction().getValue(schemaKey));
+        schema.getIndexesBuilder(5).getDefinitionBuilder().setGroupPrefix("victim/");
+        runTransaction(
+                transaction -> transaction.putValue(schemaKey, schema.build().toByteString()));
+        Order.Builder order = createOrder(2, "y").toBuilder();
+        order.getAddressBuilder().setCity("Oslo");
+
+        BufferedTransaction transaction = openTransaction();
+        PLAIN.putRow(transaction, order.build());
+
+        assertThat(transaction.getWrites().getMessagesList())
+                .flatExtracting(QueueMessage::getReceiverGroupIdsList)
+                .as("the receivers of the messages")
+                .noneMatch(groupId -> groupId.startsWith("victim/"));
+    }
+
+    @Test
+    void onlyAWriterThatDeclaresAGlobalIndexRegistersItsGroup() {
+        runTransaction(transaction -> INDEXED.putRow(transaction, createOrder(1, "x")));
+        ByteString registrationKey = StoredGlobalIndex.listIndexes(openTransaction())
+                .get(0)
+                .getRegistration("group")
+                .key()
+                .bytes();
+        assertThat(indexGroups.rows).containsOnlyKeys(registrationKey);
+
+        indexGroups.rows.clear();
+        runTransaction(transaction -> INDEXED.putRow(transaction, createOrder(2, "y")));
+        resetToken = 99;
+        runTransaction(transaction -> PLAIN.putRow(transaction, createOrder(3, "z")));
+        assertThat(indexGroups.rows).isEmpty();
+
+        runTransaction(INDEXED::buildIndexes);
+        assertThat(indexGroups.rows).containsOnlyKeys(registrationKey);
+    }
+
+    @Test
     void emptyGroupHasEveryIndexAndIsNotWrittenByABuild() {
         BufferedTransaction transaction = openTransaction();
 
@@ -343,6 +388,7 @@ class TableTest {
     private List<String> listGlobalIds() {
         return indexGroups.rows.keySet().stream()
                 .map(Key::fromBytes)
+                .filter(key -> key.getString(0).equals("order:city"))
                 .map(key -> key.getString(1) + key.getLong(4))
                 .toList();
     }

@@ -55,10 +55,17 @@ public record BackupRestorer(
 
     /** The message count is that of the (message, receiver) pairs that were queued again. */
     public record ClusterResult(
-            long groupCount, boolean isOtherCluster, long resentMessageCount, long deletedGroupCount) {}
+            long groupCount,
+            boolean isOtherCluster,
+            long resentMessageCount,
+            long deletedGroupCount,
+            List<String> unbuiltIndexes) {}
 
-    /** Replaces the user rows of {@code targetGroupId}, and returns the position from which they are visible. */
-    public long restoreGroup(long runId, String groupId, String targetGroupId) {
+    /** The restored rows are visible from {@code position} on. They can be missing from the global indexes {@code unbuiltIndexes}. */
+    public record GroupResult(long position, List<String> unbuiltIndexes) {}
+
+    /** Replaces the user rows of {@code targetGroupId}. */
+    public GroupResult restoreGroup(long runId, String groupId, String targetGroupId) {
         TaskExecutor.validateGroupId(targetGroupId);
         checkClusterVersion();
         GroupEntry entry = BackedUpGroups.findWrittenGroup(backup, groupId);
@@ -72,7 +79,10 @@ public record BackupRestorer(
         GroupRestore group = GroupRestore.newBuilder()
                 .setEntry(entry.toBuilder().setGroupId(targetGroupId))
                 .build();
-        return restoreGroups(settings.build(), List.of(group)).getFirst().getClientPosition();
+        long position =
+                restoreGroups(settings.build(), List.of(group)).getFirst().getClientPosition();
+        return new GroupResult(
+                position, new RestoredIndexes(client, control.getTimeout()).rebuildIndexes(targetGroupId));
     }
 
     /** Verifies the backup, and returns the cluster to it. */
@@ -86,14 +96,20 @@ public record BackupRestorer(
             // The backup's queues are of no single moment, and the cluster still has its own.
             BackupVerifier.verifyBackup(backup, runner, progressPrinter);
             repeatUntilNoLoss(() -> restorePartitions(createSettings(runId, "").build(), _ -> List.of()));
-            return new ClusterResult(backup.getManifest().getGroupCount(), false, 0, 0);
+            RestoredIndexes indexes = new RestoredIndexes(client, control.getTimeout());
+            List<String> unbuiltIndexes = backup.listPartitions().stream()
+                    .flatMap(partition -> backup.readIndex(partition.index()).getGroupsList().stream())
+                    .flatMap(entry -> indexes.rebuildIndexes(entry.getGroupId()).stream())
+                    .distinct()
+                    .toList();
+            return new ClusterResult(backup.getManifest().getGroupCount(), false, 0, 0, unbuiltIndexes);
         }
         BackupState previous = control.fetchCurrentMap().getBackup();
         RestoreGroups.Builder settings = createSettings(runId, "");
         long restoreId = settings.getTemplate().getRestoreId();
         if (previous.getRestoreRunId() == restoreId && !previous.getIsRestoring()) {
             progressPrinter.accept("This run has already finished");
-            return new ClusterResult(backup.getManifest().getGroupCount(), isOtherCluster(), 0, 0);
+            return new ClusterResult(backup.getManifest().getGroupCount(), isOtherCluster(), 0, 0, List.of());
         }
         OtherGroups policy = isCut ? otherGroups : OtherGroups.KEEP;
         MessagesInFlight messages = new MessagesInFlight(backup, runner, progressPrinter);
@@ -130,7 +146,8 @@ public record BackupRestorer(
                 backup.getManifest().getGroupCount(),
                 isOtherCluster(),
                 messages.getUnappliedCount(),
-                deletedCount.get());
+                deletedCount.get(),
+                List.of());
     }
 
     /** Jars that do not load become active too: messages then wait, whereas other procedures would make them dead letters. */

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The indexes that one group has of a table. They can differ from those that the caller has declared. Immutable. */
 final class GroupSchema {
+    static final Key SCHEMA_KEY_PREFIX = Key.fromElements("kopra.table");
+
     private final String tableName;
     private final TableSchema message;
     private final ByteString encodedMessage;
@@ -31,12 +33,13 @@ final class GroupSchema {
     /** Returns the schema of a group that has finished exactly {@code definitions}. */
     static GroupSchema createDeclared(String tableName, List<KeyField> primaryKey, List<IndexDefinition> definitions) {
         TableSchema.Builder message = TableSchema.newBuilder().addAllPrimaryKey(primaryKey);
-        definitions.forEach(definition -> message.addIndexesBuilder().setDefinition(definition));
+        definitions.forEach(definition ->
+                message.addIndexesBuilder().setDefinition(definition).setIsRegistered(definition.getGroupCount() > 0));
         return new GroupSchema(tableName, message.build());
     }
 
     static Key createSchemaKey(String tableName) {
-        return Key.fromElements("kopra.table", tableName);
+        return SCHEMA_KEY_PREFIX.appendElements(tableName);
     }
 
     List<IndexLayout> getLayouts() {
@@ -88,21 +91,40 @@ final class GroupSchema {
         return isFinished || !hasRows(transaction);
     }
 
-    /** Adds the indexes of {@code declared} that the group lacks, and restarts the global ones after a reset. */
+    /**
+     * Adds the indexes of {@code declared} that the group lacks, restarts the global ones after a reset, and queues the
+     * {@link IndexRegistration} of each declared one.
+     */
     GroupSchema registerIndexes(Transaction transaction, GroupSchema declared) {
-        GroupSchema schema = this;
+        GroupSchema schema = restartAfterReset(transaction);
         for (IndexLayout layout : declared.layouts) {
             if (findIndex(layout.definition().getName()) < 0) {
                 schema = schema.withState(schema.layouts.size(), startBuild(transaction, layout));
             }
-        }
-        for (int position = 0; position < layouts.size(); position++) {
-            if (needsRestart(transaction, position)) {
-                schema = schema.withState(position, startBuild(transaction, layouts.get(position)));
+            int position = schema.findIndex(layout.definition().getName());
+            if (layout.isGlobal() && !schema.getState(position).getIsRegistered()) {
+                transaction.enqueueMessage(IndexRegistration.createRegistration(layout, transaction.getGroupId())
+                        .createMessage());
+                schema = schema.withState(
+                        position,
+                        schema.getState(position).toBuilder()
+                                .setIsRegistered(true)
+                                .build());
             }
         }
         if (!Objects.equals(schema, this)) {
             schema.writeSchema(transaction);
+        }
+        return schema;
+    }
+
+    /** Returns the schema in which each global index from before the group's last reset is unfinished. Writes nothing. */
+    GroupSchema restartAfterReset(ReadTransaction transaction) {
+        GroupSchema schema = this;
+        for (int position = 0; position < layouts.size(); position++) {
+            if (needsRestart(transaction, position)) {
+                schema = schema.withState(position, startBuild(transaction, layouts.get(position)));
+            }
         }
         return schema;
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.Descriptors.Descriptor;
 import io.kopra.api.proto.IndexDefinition;
+import io.kopra.api.proto.KeyField;
 import java.util.List;
 
 /**
@@ -12,12 +13,14 @@ import java.util.List;
  * a field that has presence, or that field's parent message.
  */
 public final class IndexDeclaration {
+    /** Protobuf's limit on the nesting of messages, and the field itself. */
+    private static final int MAX_PATH_LENGTH = 101;
+
     private final IndexDefinition template;
     private final List<String> fieldPaths;
     private final List<String> storedFieldNames;
 
     private IndexDeclaration(IndexDefinition template, List<String> fieldPaths, List<String> storedFieldNames) {
-        checkArgument(!fieldPaths.isEmpty(), "Index '%s' has no field", template.getName());
         this.template = template;
         this.fieldPaths = fieldPaths;
         this.storedFieldNames = storedFieldNames;
@@ -56,19 +59,27 @@ public final class IndexDeclaration {
     IndexDefinition resolveFields(Descriptor rowType) {
         IndexDefinition.Builder definition = template.toBuilder();
         fieldPaths.forEach(path -> definition.addFields(KeyFields.resolveField(rowType, path)));
-        checkArgument(
-                definition.getFieldsList().stream()
-                                .filter(KeyFields::isRepeated)
-                                .count()
-                        <= 1,
-                "Index '%s' has more than one repeated field",
-                template.getName());
         storedFieldNames.stream()
                 .map(name -> KeyFields.findField(rowType, name).getNumber())
                 .distinct()
                 .sorted()
                 .forEach(definition::addStoredFieldNumbers);
-        return definition.build();
+        return checkDefinition(definition.build());
+    }
+
+    static IndexDefinition checkDefinition(IndexDefinition definition) {
+        List<KeyField> fields = definition.getFieldsList();
+        checkArgument(!fields.isEmpty(), "Index '%s' has no field", definition.getName());
+        checkArgument(
+                fields.stream().filter(KeyFields::isRepeated).count() <= 1,
+                "Index '%s' has more than one repeated field",
+                definition.getName());
+        checkArgument(
+                fields.stream().allMatch(field -> field.getPathCount() > 0 && field.getPathCount() <= MAX_PATH_LENGTH),
+                "Each field of index '%s' must have a path of 1 to %s names",
+                definition.getName(),
+                MAX_PATH_LENGTH);
+        return definition;
     }
 
     private static IndexDefinition.Builder createTemplate(String name) {

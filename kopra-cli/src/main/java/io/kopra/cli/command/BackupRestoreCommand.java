@@ -130,12 +130,15 @@ final class BackupRestoreCommand implements KopraCommand {
                         runId,
                         result,
                         "Restored %,d groups, emptied %,d others, and queued %,d undelivered messages again"
-                                .formatted(
-                                        result.groupCount(), result.deletedGroupCount(), result.resentMessageCount()));
+                                        .formatted(
+                                                result.groupCount(),
+                                                result.deletedGroupCount(),
+                                                result.resentMessageCount())
+                                + describeUnbuiltIndexes(result.unbuiltIndexes()));
             }
             String target = Objects.requireNonNullElse(targetGroupId, groupId);
             String source = groupId;
-            long position = protectBackup(
+            BackupRestorer.GroupResult result = protectBackup(
                     repository, backup, clusterId, terminal, () -> restorer.restoreGroup(runId, source, target));
             boolean hasTimers =
                     client.listTimers(target, KeyRanges.ALL_KEYS, options.connection.getTimeout()).timers().stream()
@@ -143,8 +146,17 @@ final class BackupRestoreCommand implements KopraCommand {
             return createResult(
                     backup,
                     runId,
-                    Map.of("group_id", target, "position", position, "has_suspended_timers", hasTimers),
-                    "Restored %s at position %d".formatted(Text.escapeText(target), position)
+                    Map.of(
+                            "group_id",
+                            target,
+                            "position",
+                            result.position(),
+                            "has_suspended_timers",
+                            hasTimers,
+                            "unbuilt_indexes",
+                            result.unbuiltIndexes()),
+                    "Restored %s at position %d".formatted(Text.escapeText(target), result.position())
+                            + describeUnbuiltIndexes(result.unbuiltIndexes())
                             + (hasTimers
                                     ? ". Its timers are suspended; see `kopra timer list` and `kopra timer resume-all`"
                                     : ""));
@@ -155,6 +167,13 @@ final class BackupRestoreCommand implements KopraCommand {
             return CommandResult.createFailure(
                     ExitStatus.OUTCOME_UNKNOWN, CommandError.fromRequestError(exception.getError()));
         }
+    }
+
+    private static String describeUnbuiltIndexes(List<String> names) {
+        return names.isEmpty()
+                ? ""
+                : ". Restored rows can be missing from these global indexes until their build job has run: "
+                        + Text.escapeText(String.join(", ", names));
     }
 
     private <T> T protectBackup(

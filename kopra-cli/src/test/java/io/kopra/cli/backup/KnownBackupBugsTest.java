@@ -58,12 +58,12 @@ class KnownBackupBugsTest {
 
     @Test
     @KnownBug(name = "global_index_misses_rows_after_restore", failure = "the matches after the restore")
-    void globalIndexFindsARestoredRow() throws InterruptedException {
-        putMember("first");
+    void restoredGlobalIndexFindsALaterRow() throws InterruptedException {
+        putMember("earlier");
         cluster.runBackupCommand(0, "create", repositoryOption);
-        putMember("second");
+        putMember("first");
 
-        cluster.runBackupCommand(0, "restore", repositoryOption, "--group=" + GROUP_ID);
+        cluster.runBackupCommand(0, "restore", repositoryOption, "--group=" + INDEX_GROUP_PREFIX + 0);
         waitForDeliveries();
 
         assertThat(new GlobalIndexReader<>(client, MEMBERS.getGlobalIndex("address"))

@@ -1,0 +1,42 @@
+package io.kopra.api.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.kopra.api.ConditionalWriteBuilder;
+import io.kopra.api.Key;
+import io.kopra.api.proto.IndexDefinition;
+import io.kopra.api.proto.QueueMessage;
+
+/**
+ * The row that proves that a program with access to a global index's groups has declared the index for one group. Any
+ * writer of that group can replace its stored schema, so the schema alone proves nothing.
+ */
+public record IndexRegistration(String groupId, Key key) {
+    static IndexRegistration createRegistration(IndexLayout layout, String sourceGroupId) {
+        IndexDefinition definition = layout.definition();
+        HashCode hash = Hashing.sha256()
+                .newHasher()
+                .putInt(definition.getSerializedSize())
+                .putBytes(definition.toByteArray())
+                .putString(sourceGroupId, UTF_8)
+                .hash();
+        // A certificate can match exactly one of several numbered groups, so a row there proves no access to the rest.
+        String infix = definition.getGroupCount() == 1 ? "" : "kopra.index.";
+        return new IndexRegistration(
+                definition.getGroupPrefix() + infix + Math.floorMod(hash.asInt(), definition.getGroupCount()),
+                Key.fromElements(
+                        "kopra.index", layout.keyPrefix().getString(0), ByteString.copyFrom(hash.asBytes(), 0, 16)));
+    }
+
+    QueueMessage createMessage() {
+        return QueueMessage.newBuilder()
+                .addReceiverGroupIds(groupId)
+                .setConditionalWrite(new ConditionalWriteBuilder()
+                        .putValue(key, ByteString.EMPTY)
+                        .build())
+                .build();
+    }
+}

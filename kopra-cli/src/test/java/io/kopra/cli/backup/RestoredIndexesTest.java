@@ -1,0 +1,123 @@
+package io.kopra.cli.backup;
+
+import static io.kopra.cli.backup.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.gson.JsonElement;
+import com.google.protobuf.ByteString;
+import io.kopra.api.Key;
+import io.kopra.api.proto.Member;
+import io.kopra.api.proto.TableSchema;
+import io.kopra.api.table.IndexDeclaration;
+import io.kopra.api.table.Selection;
+import io.kopra.api.table.Table;
+import io.kopra.client.GlobalIndexReader;
+import io.kopra.client.KopraClient;
+import io.kopra.client.ReadMode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+@Tag("slow")
+class RestoredIndexesTest {
+    private static final String GROUP_ID = "user/alice";
+    private static final Key SCHEMA_KEY = Key.fromElements("kopra.table", "member");
+    private static final Table<Member> MEMBERS = Table.createBuilder("member", Member.getDefaultInstance())
+            .setPrimaryKey("member_id")
+            .addIndex(IndexDeclaration.declareGlobal("address", "index/", 3, "address"))
+            .build();
+
+    private TestCluster cluster;
+    private KopraClient client;
+    private String file;
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new TestCluster(directory, "original");
+        client = cluster.getClient();
+        file = directory.resolve("alice.backup").toString();
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void restoreReturnsTheRowsToTheIndexAndAnInspectionCopyAddsNone() throws InterruptedException {
+        // A build step takes 1,000 rows.
+        putMembers(1_100, "first");
+        cluster.runBackupCommand(0, "create", file, "--group=" + GROUP_ID);
+
+        putMembers(1_100, "second");
+        assertThat(restoreBackup("--group=" + GROUP_ID)).isEmpty();
+        assertThat(listMatchingGroups("first")).hasSize(1_100);
+
+        putMembers(1, "second");
+        assertThat(restoreBackup("--all")).isEmpty();
+        assertThat(restoreBackup("--group=" + GROUP_ID, "--target-group=copy")).containsExactly("member:address");
+        assertThat(BackupRestoreTest.isOutboxEmpty(client, "copy")).isTrue();
+        assertThat(listMatchingGroups("first")).hasSize(1_100).containsOnly(GROUP_ID);
+    }
+
+    @Test
+    void restoreWritesNoGroupThatOnlyAForgedSchemaNames() throws Exception {
+        putMembers(1, "first");
+        TableSchema.Builder schema = TableSchema.newBuilder()
+                .mergeFrom(client.getValue(GROUP_ID, SCHEMA_KEY, ReadMode.CURRENT, TIMEOUT)
+                        .value());
+        schema.getIndexesBuilder(0).getDefinitionBuilder().setGroupPrefix("victim/");
+        client.runTransaction(GROUP_ID, TIMEOUT, transaction -> {
+                    transaction.putValue(SCHEMA_KEY, schema.build().toByteString());
+                    transaction.putValue(Key.fromElements("kopra.table", "malformed"), ByteString.copyFromUtf8("text"));
+                })
+                .requireCommitted();
+        cluster.runBackupCommand(0, "create", file, "--group=" + GROUP_ID);
+
+        assertThat(restoreBackup("--group=" + GROUP_ID)).containsExactly("member:address");
+
+        assertThat(cluster.listGroupIds()).contains(GROUP_ID).noneMatch(groupId -> groupId.startsWith("victim/"));
+    }
+
+    private List<String> restoreBackup(String... options) throws InterruptedException {
+        List<String> unbuiltIndexes = cluster
+                .runBackupCommand(0, Lists.asList("restore", file, options).toArray(String[]::new))
+                .getAsJsonArray("unbuilt_indexes")
+                .asList()
+                .stream()
+                .map(JsonElement::getAsString)
+                .toList();
+        waitForDeliveries();
+        return unbuiltIndexes;
+    }
+
+    private void putMembers(int rowCount, String address) throws InterruptedException {
+        List<Member> members = IntStream.range(0, rowCount)
+                .mapToObj(id ->
+                        Member.newBuilder().setMemberId(id).setAddress(address).build())
+                .toList();
+        client.runTransaction(GROUP_ID, TIMEOUT, transaction -> MEMBERS.putRows(transaction, members))
+                .requireCommitted();
+        waitForDeliveries();
+    }
+
+    private void waitForDeliveries() throws InterruptedException {
+        BackupRestoreTest.waitUntil(() -> BackupRestoreTest.isOutboxEmpty(client, GROUP_ID));
+    }
+
+    private List<String> listMatchingGroups(String address) {
+        return new GlobalIndexReader<>(client, MEMBERS.getGlobalIndex("address"))
+                .readRows(Selection.matchPrefix(address), TIMEOUT).stream()
+                        .map(GlobalIndexReader.Match::groupId)
+                        .toList();
+    }
+}

@@ -5,6 +5,8 @@ A model that wrote none of the earlier arguments read each bug below, to decide 
 A **limit** needs two runs that give a node the same disk and messages, and demand different answers, or a promise that every fix would break. A rare trigger or a costly fix is no limit.
 Where a verdict names a class, that code was read. The others, and each "fixed" that links to another model's entry, rest on the journal and the manual. No "fix to try" has been built.
 
+The README omits three rows, which the manual states where they apply: `unfinished_restore_stops_deliveries` and `node_exceeds_memory_setting`, which are no bugs, and `old_node_acknowledges_ignored_timer`, which is one of release 0.5.0.
+
 | Bug | Verdict | Reason, or the fix |
 |---|---|---|
 | **Lost data and wrong answers** | | |

@@ -58,6 +58,7 @@ import io.kopra.client.ReadMode;
 import io.kopra.client.ValueResult;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupState;
+import io.kopra.junit.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -656,6 +657,21 @@ class BackupRestoreTest {
         waitUntil(() -> isOutboxEmpty(client, "sender"));
         assertThat(readCount(client, "fast")).isEqualTo(2);
         assertThat(readCount(client, "slow")).isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug(name = "restore_loses_or_repeats_message_effects", failure = "the effects of the sender's message")
+    void restoredReceiverKeepsTheEffectOfALaterMessage() throws InterruptedException {
+        commitTransaction("receiver", transaction -> transaction.putLong(Key.fromText("earlier"), 1));
+        cluster.runBackupCommand(0, "create", file, "--group", "receiver");
+        sendIncrement(client, "sender", "receiver");
+        waitUntil(() -> isOutboxEmpty(client, "sender"));
+
+        cluster.runBackupCommand(0, "restore", file, "--group", "receiver");
+
+        assertThat(readCount(client, "receiver"))
+                .as("the effects of the sender's message")
+                .isEqualTo(1);
     }
 
     @Test

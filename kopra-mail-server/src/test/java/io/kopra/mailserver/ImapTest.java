@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.ReadTransaction;
+import io.kopra.api.table.Selection;
 import io.kopra.client.ClientConfig;
 import io.kopra.client.KopraClient;
 import io.kopra.junit.TestPorts;
 import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.launch.MailServer;
 import io.kopra.mailstore.launch.MailServerOptions;
+import io.kopra.mailstore.proto.ContentHead;
+import io.kopra.mailstore.proto.MimeProperty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,6 +82,45 @@ class ImapTest extends ServerFixture {
             assertThat(client.requireOk("SEARCH CHARSET UTF-8 " + key)).as(key).startsWith("* SEARCH 1");
         }
         assertThat(client.requireOk("SEARCH SENTSINCE 2-Mar-2026")).doesNotContain("SEARCH 1");
+    }
+
+    @Test
+    void searchesBySentDateBesideOddDateFields() throws IOException {
+        for (String date : List.of(
+                "1578220200000", "Sun, 5 Jan 20 23:30:00 -0500", "5 (day) Jan 120 01:00 +0900", "5 Jan 99 10:30 GMT")) {
+            assertThat(deliverMessage(server, "Date: " + date + "\r\n\r\nText\r\n"))
+                    .startsWith("250");
+        }
+        TestClient client = selectInbox(server, ALICE);
+
+        assertThat(client.requireOk("SEARCH SENTON 5-Jan-2020")).startsWith("* SEARCH 2 3\n");
+        assertThat(client.requireOk("SEARCH SENTBEFORE 5-Jan-2020")).startsWith("* SEARCH 4\n");
+    }
+
+    @Test
+    void fetchesMessagesWhosePropertiesExceedOneResponse() throws IOException {
+        deliverMessages("a");
+        // Release 0.6.0 stored properties of any size.
+        MimeProperty property =
+                MimeProperty.newBuilder().setValue("x".repeat(900_000)).build();
+        TestStore.CLIENT
+                .runTransaction(aliceGroupId, TestStore.TIMEOUT, transaction -> {
+                    ContentHead head = Tables.CONTENT_HEADS
+                            .readRows(transaction, Selection.ALL)
+                            .getFirst();
+                    Tables.CONTENT_HEADS.putRow(
+                            transaction,
+                            head.toBuilder().addProperties(property).build());
+                })
+                .requireCommitted();
+        TestClient client = selectInbox(server, ALICE);
+        for (int copyIndex = 0; copyIndex < 5; copyIndex++) {
+            client.requireOk("COPY 1:* INBOX");
+        }
+
+        assertThat(client.requireOk("FETCH 1:* (ENVELOPE)").lines().filter(line -> line.contains("ENVELOPE (")))
+                .hasSize(32);
+        assertThat(client.requireOk("SEARCH SUBJECT a")).contains(" 1 2 3 ", " 31 32\n");
     }
 
     /** {@link TestClient} sends one byte for each character. */

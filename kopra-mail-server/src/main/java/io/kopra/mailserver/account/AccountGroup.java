@@ -138,6 +138,21 @@ public final class AccountGroup implements ReadTransaction {
         return failure;
     }
 
+    /** Runs {@code read}, and returns false if its results exceed one response. That is no failure of the command. */
+    boolean tryRead(Runnable read) {
+        KopraException earlierFailure = failure;
+        try {
+            read.run();
+            return true;
+        } catch (KopraException exception) {
+            if (exception.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+                throw exception;
+            }
+            failure = earlierFailure;
+            return false;
+        }
+    }
+
     /** The command's procedure calls also run {@code queries}, whose results are then cached. */
     public void setFollowUpQueries(List<Query> queries) {
         followUpQueries = queries;

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.apache.james.mailbox.model.ByteContent;
 import org.apache.james.mailbox.model.Content;
 import org.jspecify.annotations.Nullable;
@@ -85,22 +86,41 @@ public final class MessageContents {
 
     /** Caches the rows that {@link #loadMessages} reads first. */
     public void prefetchContents(Iterator<StoredMessage> messages, boolean includesBody) {
-        group.prefetchRows(listKeys(takeBatch(messages, includesBody), includesBody).stream()
-                .map(key -> Query.newBuilder().setGet(key.bytes()).build())
-                .toList());
+        readPrefix(
+                takeBatch(messages, includesBody),
+                part -> group.prefetchRows(listKeys(part, includesBody).stream()
+                        .map(key -> Query.newBuilder().setGet(key.bytes()).build())
+                        .toList()));
+    }
+
+    /**
+     * Passes {@code reader} the longest prefix of {@code batch}, by halving, whose rows fit in one response, and returns its length. A
+     * message's row does not tell the size of the MIME properties in its head.
+     */
+    private int readPrefix(List<StoredMessage> batch, Consumer<List<StoredMessage>> reader) {
+        if (batch.size() <= 1) {
+            reader.accept(batch);
+            return batch.size();
+        }
+        return group.tryRead(() -> reader.accept(batch))
+                ? batch.size()
+                : readPrefix(batch.subList(0, batch.size() / 2), reader);
     }
 
     /** Reads a batch of contents at a time, and omits a message that has been expunged since its row was read. */
     public Iterator<LoadedMessage> loadMessages(Iterator<StoredMessage> messages, boolean includesBody) {
         return new AbstractIterator<>() {
             private Iterator<StoredMessage> batch = Collections.emptyIterator();
+            private List<StoredMessage> unreadMessages = List.of();
             private final Map<Key, ByteString> values = new HashMap<>();
 
             @Override
             protected @Nullable LoadedMessage computeNext() {
-                while (batch.hasNext() || messages.hasNext()) {
+                while (batch.hasNext() || !unreadMessages.isEmpty() || messages.hasNext()) {
                     if (!batch.hasNext()) {
-                        readBatch(takeBatch(messages, includesBody));
+                        List<StoredMessage> next =
+                                unreadMessages.isEmpty() ? takeBatch(messages, includesBody) : unreadMessages;
+                        unreadMessages = next.subList(readPrefix(next, this::readBatch), next.size());
                     }
                     LoadedMessage loaded = loadMessage(batch.next(), includesBody, values);
                     if (loaded != null) {

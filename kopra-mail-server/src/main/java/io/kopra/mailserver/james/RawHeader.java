@@ -20,7 +20,8 @@ import org.apache.james.mime4j.codec.DecoderUtil;
 /** The header of a message, with its bytes unchanged. James's own headers lose each byte outside ASCII, as of raw UTF-8. */
 final class RawHeader {
     private static final Pattern FIELD_END = Pattern.compile("\r?\n(?![ \t])");
-    private static final Pattern DAY = Pattern.compile("(\\d{1,2})\\s+([A-Za-z]{3})\\s+(\\d{4})");
+    private static final Pattern DAY = Pattern.compile("(\\d{1,2})\\s*([A-Za-z]{3})\\s*(\\d{2,4})");
+    private static final Pattern COMMENT = Pattern.compile("\\([^()]*+\\)");
     private static final DateTimeFormatter DAY_FORMAT = new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
             .appendPattern("d MMM uuuu")
@@ -49,13 +50,21 @@ final class RawHeader {
         try {
             return streamValues(name)
                     .findFirst()
-                    .map(DAY::matcher)
+                    .map(value -> DAY.matcher(COMMENT.matcher(value).replaceAll(" ")))
                     .filter(Matcher::find)
-                    .map(day ->
-                            LocalDate.parse(String.join(" ", day.group(1), day.group(2), day.group(3)), DAY_FORMAT));
+                    .map(day -> LocalDate.parse(
+                            String.join(" ", day.group(1), day.group(2), expandYear(day.group(3))), DAY_FORMAT));
         } catch (DateTimeParseException _) {
             return Optional.empty();
         }
+    }
+
+    /** RFC 5322, section 4.3, defines the years of two and three digits. */
+    private static String expandYear(String digits) {
+        int year = Integer.parseInt(digits);
+        return digits.length() == 4
+                ? digits
+                : Integer.toString(year + (digits.length() == 2 && year < 50 ? 2000 : 1900));
     }
 
     private Stream<String> streamValues(String name) {

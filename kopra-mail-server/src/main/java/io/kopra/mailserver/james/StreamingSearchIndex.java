@@ -107,7 +107,7 @@ final class StreamingSearchIndex extends SimpleMessageSearchIndex {
                             case ON -> order == 0;
                             case AFTER -> order > 0;
                         })
-                        .orElse(null);
+                        .orElse(false);
             default -> null;
         };
     }

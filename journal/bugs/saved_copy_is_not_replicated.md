@@ -10,8 +10,9 @@
 
 **Other places.** A node that holds a copy of another member's group asked for that group's state in every tick, to notice a deletion. Seed 82000015 then never became quiet. The interval now doubles up to an hour.
 
-**Not covered.** A replica that is lost is not replaced, and no backup has saved copies.
+**The remainder.** The first fix kept only a flag, so a lost replica was not replaced, and five sites had only two. A record now names the members that have had the copy.
+It is sent again whenever fewer of those remain in the map than a majority has sites. No backup has saved copies: they now outlast the same losses as the log.
 
-**Cost.** Twice the space, and two lines in `kopra fork list`. It needs cluster version 3, after which older copies are sent too.
+**Cost.** Twice the space with three sites and three times with five, and as many lines in `kopra fork list`. It needs cluster version 3, after which older copies are sent too.
 
-**Test.** `DiskDiscardScenarioTest.savedCopySurvivesTheLossOfItsDisk`.
+**Test.** `DiskDiscardScenarioTest.savedCopySurvivesTheLossOfItsDisk` and `savedCopyIsSentAgainAfterTheLossOfAHolder`.

@@ -162,7 +162,7 @@ public final class ForkCommand {
 
         @Option(
                 names = "--unreported",
-                description = "Also those that matter only if an erased disk had run from a snapshot of memory.")
+                description = "Also those that matter only if a node has run from a snapshot of its memory.")
         boolean includesUnreported;
 
         @Override

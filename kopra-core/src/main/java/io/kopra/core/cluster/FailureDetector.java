@@ -124,6 +124,7 @@ public final class FailureDetector {
                 .setIsHealthy(isHealthy)
                 .setStorageStall(storageStall)
                 .setStandbyShardCount(standby.getShardCount())
+                .setPeerRollbackMillis(topology.getPeerRollbackMillis())
                 .addAllProcedureNames(topology.getProcedureNames())
                 .addAllQuarantinedProcedureNames(topology.getQuarantinedProcedureNames())
                 .setIsDiskFull(runtime.environment().storage().isDiskFull())

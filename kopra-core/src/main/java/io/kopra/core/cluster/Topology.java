@@ -28,6 +28,7 @@ public final class Topology {
     private final GenerationGate generationGate = new GenerationGate();
     private Map<Integer, Peer> peersById = new LinkedHashMap<>();
     private final Set<Integer> formerVoterIds = new HashSet<>();
+    private long peerRollbackMillis;
     private List<String> quarantinedProcedureNames = List.of();
     private volatile ShardMap shardMap;
     private final RecentMaps recentMaps;
@@ -122,6 +123,15 @@ public final class Topology {
             procedureNames = names;
             listVoterSets().forEach(this::compareProcedures);
         }
+    }
+
+    /** Returns the {@code peer_rollback_millis} that this node's heartbeats carry. */
+    public long getPeerRollbackMillis() {
+        return peerRollbackMillis;
+    }
+
+    public void setPeerRollbackMillis(long wallMillis) {
+        peerRollbackMillis = wallMillis;
     }
 
     /** Returns the procedures that this node asks its peers to run only in child processes. */

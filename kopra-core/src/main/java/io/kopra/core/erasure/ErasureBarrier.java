@@ -122,6 +122,7 @@ public final class ErasureBarrier {
 
     private void finishPass() {
         pendingGroups.visitStates((replica, _) -> pendingGroups.removeState(replica));
+        savedCopies.deleteDiscardedTails();
         String reason = failure == null ? savedCopies.describeErasureBlocker() : failure;
         passCallers.forEach(caller -> caller.accept(reason));
         passCallers = List.of();

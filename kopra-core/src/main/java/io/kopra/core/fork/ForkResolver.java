@@ -258,7 +258,7 @@ public final class ForkResolver {
             return isUnchanged;
         };
         // Otherwise the next probe gets another rejection.
-        if (saver.canStartSave(replica)) {
+        if (saver.canStartForkSave(replica)) {
             saver.startForkSave(replica, discarder);
         }
     }

@@ -2,6 +2,7 @@ package io.kopra.core.fork;
 
 import io.kopra.api.proto.SavedCopy;
 import io.kopra.core.cluster.Topology;
+import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.HistoryPoints;
@@ -20,17 +21,17 @@ import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.ReplicaMessage;
 import io.kopra.core.wire.StableNotice;
 import java.time.Duration;
-import java.util.function.LongSupplier;
 
 /**
- * Saves the uncommitted entries that another ballot overwrites after this node has restarted or regained a majority. Normally no majority
- * has accepted them. But if a voter was rolled back meanwhile, their leader may have acknowledged them, and this tail may be the last copy.
+ * Saves the uncommitted entries that another ballot overwrites. Normally no majority has accepted them. But if a voter was rolled back,
+ * their leader may have acknowledged them, and this tail may be the last copy. Such a copy is a {@code DISCARDED_TAIL}, unless this
+ * node has lately restarted or regained a majority.
  *
  * <p>It also saves the rows and committed entries that give way to a longer log whose history id at their position is unknown, while
  * a site that may have voted for them is silent or was just rebuilt.
  *
- * <p>A copy is deleted once {@link RollbackSuspects} has verified its shard. If a voter is rebuilt first, it is reported if a peer has
- * lately said that its disk was rolled back. Otherwise it is only retained for some days, since an erased disk may have been rolled back too.
+ * <p>The suspicion ends once {@link RollbackSuspects} has verified the shard. If a voter is rebuilt first, the copy is reported if this node
+ * or a peer has lately recorded a rollback, proven or by {@link UnverifiedPeers}. Otherwise it is only retained for some days.
  */
 public final class OverwrittenEntries {
     /** How long after a peer's rollback a new copy is attributed to it. */
@@ -43,7 +44,7 @@ public final class OverwrittenEntries {
     private final SavedCopies copies;
     private final RollbackSuspects suspects;
 
-    private final LongSupplier peerRollbackMillis;
+    private final UnverifiedPeers unverifiedPeers;
 
     private long nextReviewNanos;
 
@@ -53,8 +54,7 @@ public final class OverwrittenEntries {
             ReplicaLog replicaLog,
             ReplicaSaver saver,
             SavedCopies copies,
-            LongSupplier peerRollbackMillis) {
-        this.peerRollbackMillis = peerRollbackMillis;
+            PeerRecords peerRecords) {
         this.runtime = runtime;
         this.localVoter = localVoter;
         this.topology = localVoter.topology();
@@ -62,6 +62,7 @@ public final class OverwrittenEntries {
         this.copies = copies;
         nextReviewNanos = runtime.getNowNanos();
         suspects = new RollbackSuspects(runtime, localVoter);
+        unverifiedPeers = new UnverifiedPeers(runtime, topology, peerRecords);
         replicaLog.setOverwriteListener(this::saveEntries);
         replicaLog.setSkipListener(this::saveBeforeSkip);
         replicaLog.setRecoveryListener((replica, rowsPosition) -> {
@@ -77,11 +78,15 @@ public final class OverwrittenEntries {
     }
 
     private void saveEntries(Replica replica, long firstPosition) {
-        // This process has acknowledged nothing that it has not committed.
-        if (suspects.mayBeForked(replica.getShard())
-                && !localVoter.isOwnBallot(replica.getAcceptedBallot())
-                && hasUserData(replica)) {
+        if (!hasUserData(replica)) {
+            return;
+        }
+        // This process has acknowledged nothing that it has not committed, but it may have adopted the entries of one
+        // that has.
+        if (suspects.mayBeForked(replica.getShard()) && !localVoter.isOwnBallot(replica.getAcceptedBallot())) {
             saver.saveTail(replica, firstPosition);
+        } else {
+            saver.retainTail(replica, firstPosition);
         }
     }
 
@@ -128,6 +133,7 @@ public final class OverwrittenEntries {
 
     public void runTick() {
         suspects.runTick();
+        unverifiedPeers.runTick(suspects.getVoterSets());
         if (runtime.getNowNanos() >= nextReviewNanos) {
             nextReviewNanos = runtime.getNowNanos() + runtime.intervals().leaseNanos();
             reviewCopies();
@@ -144,14 +150,23 @@ public final class OverwrittenEntries {
                         .setStage(isRetained ? SavedCopyRecord.Stage.RETAINED : SavedCopyRecord.Stage.REPORTED)
                         .build());
             } else if (suspects.isVerified(shard)) {
-                copies.deleteCopy(record);
+                if (record.getCopy().getCause() == SavedCopy.Cause.OVERWRITTEN_ENTRIES && copies.canRetainTails()) {
+                    copies.saveRecord(record.toBuilder()
+                            .setStage(SavedCopyRecord.Stage.DISCARDED_TAIL)
+                            .build());
+                } else {
+                    copies.deleteCopy(record);
+                }
             }
         }
+        long rollbackMillis = topology.getPeers().stream()
+                .mapToLong(peer -> peer.getLastHeartbeat().getPeerRollbackMillis())
+                .reduce(topology.getPeerRollbackMillis(), Math::max);
         long wallMillis = runtime.environment().clock().getWallMillis();
         for (SavedCopyRecord record : copies.listRecords(SavedCopyRecord.Stage.RETAINED)) {
             long savedMillis = record.getCopy().getSavedMillis();
             // The rollback may be proved long after the save, and its rebuild may start long after the proof.
-            if (peerRollbackMillis.getAsLong() > savedMillis - ROLLBACK_WINDOW.toMillis()) {
+            if (rollbackMillis > savedMillis - ROLLBACK_WINDOW.toMillis()) {
                 copies.saveRecord(record.toBuilder()
                         .setStage(SavedCopyRecord.Stage.REPORTED)
                         .build());

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Copies a replica to {@link SavedCopies}, a page at a time: its rows, or a witness's retained entries, and then its tail. */
@@ -39,6 +40,7 @@ public final class ReplicaSaver {
     private final BatchWriter batches;
     private final ReplicaCache replicas;
     private final SavedCopies copies;
+    private final SavedCopyTransfers transfers;
     private final ActiveGroups<Save> saves = new ActiveGroups<>();
 
     /** Only the first one runs. */
@@ -49,7 +51,9 @@ public final class ReplicaSaver {
             LocalVoter localVoter,
             BatchWriter batches,
             ReplicaCache replicas,
-            SavedCopies copies) {
+            SavedCopies copies,
+            SavedCopyTransfers transfers) {
+        this.transfers = transfers;
         this.runtime = runtime;
         this.localVoter = localVoter;
         this.batches = batches;
@@ -64,10 +68,17 @@ public final class ReplicaSaver {
 
     /** Returns false if the replica is already being saved, too many are, or the disk is full. */
     boolean canStartSave(Replica replica) {
-        return saves.findState(replica) == null && saves.getGroupCount() < MAX_SAVES && !runtime.isDiskFull();
+        return canStartForkSave(replica) && !runtime.isDiskFull();
     }
 
-    /** Like {@link #startSave}, for the rejected side of a fork. */
+    /** Like {@link #canStartSave}, except that a node with a full disk can save the side of a fork on another node. */
+    boolean canStartForkSave(Replica replica) {
+        return saves.findState(replica) == null
+                && saves.getGroupCount() < MAX_SAVES
+                && (!runtime.isDiskFull() || transfers.isEnabled());
+    }
+
+    /** Like {@link #startSave}, for the rejected side of a fork. Requires {@link #canStartForkSave}. */
     void startForkSave(Replica replica, BooleanSupplier discarder) {
         startSave(replica, copies.startCopy(replica, SavedCopy.Cause.FORK, replica.getLastPosition()), discarder);
     }
@@ -79,30 +90,41 @@ public final class ReplicaSaver {
      *     it has discarded the replica's data. If not, the copy is deleted.
      */
     void startSave(Replica replica, SavedCopyRecord.Builder record, BooleanSupplier discarder) {
-        Save save = new Save(
-                replica,
-                record,
-                isComplete ->
-                        finishCopy(record, isComplete && discarder.getAsBoolean(), SavedCopyRecord.Stage.REPORTED));
+        startReportedSave(replica, record, false, isComplete -> isComplete && discarder.getAsBoolean());
+    }
+
+    /** {@code onFinished} gets whether the copy is complete, and returns whether to keep it. One on another node is always kept. */
+    private void startReportedSave(
+            Replica replica, SavedCopyRecord.Builder record, boolean isReleased, Predicate<Boolean> onFinished) {
+        boolean isRemote =
+                record.getCopy().getCause() == SavedCopy.Cause.FORK && runtime.isDiskFull() && transfers.isEnabled();
+        Save save = new Save(replica, record, isComplete -> {
+            boolean isKept = onFinished.test(isComplete);
+            if (isRemote) {
+                transfers.finishUnstoredCopy(record.getCopy().getCopyId());
+            } else {
+                finishCopy(record, isKept, SavedCopyRecord.Stage.REPORTED);
+            }
+        });
+        save.isReleased = isReleased;
+        save.isRemote = isRemote;
         saves.putState(replica, save);
         batches.runAfterWrite(save::saveNextPage);
     }
 
     /** Saves the side of a fork in a shard that has left this node. Passes false to {@code onFinished} if that must be repeated. */
     public void saveReleasedReplica(Replica replica, Consumer<Boolean> onFinished) {
-        if (!canStartSave(replica)) {
+        if (!canStartForkSave(replica)) {
             onFinished.accept(false);
             return;
         }
         runtime.countEvent(EventCounts.Event.HISTORY_CONFLICTS);
         SavedCopyRecord.Builder record = copies.startCopy(replica, SavedCopy.Cause.FORK, replica.getLastPosition());
-        Save save = new Save(replica, record, isComplete -> {
-            finishCopy(record, isComplete, SavedCopyRecord.Stage.REPORTED);
-            onFinished.accept(isComplete);
+        startReportedSave(replica, record, true, isComplete -> {
+            // The caller may drop the shard, which must follow the record of the copy.
+            runtime.timers().scheduleAfter(0, () -> onFinished.accept(isComplete));
+            return isComplete;
         });
-        save.isReleased = true;
-        saves.putState(replica, save);
-        batches.runAfterWrite(save::saveNextPage);
     }
 
     /**
@@ -148,6 +170,9 @@ public final class ReplicaSaver {
         private long nextPosition;
         private boolean isReleased;
 
+        /** The pages go to another node. */
+        private boolean isRemote;
+
         Save(Replica replica, SavedCopyRecord.Builder record, Consumer<Boolean> onFinished) {
             this.replica = replica;
             this.record = record;
@@ -167,7 +192,8 @@ public final class ReplicaSaver {
         }
 
         void saveNextPage() {
-            if (runtime.isDiskFull() || (!isReleased && localVoter.topology().findVoters(replica.getShard()) == null)) {
+            if ((runtime.isDiskFull() && !isRemote)
+                    || (!isReleased && localVoter.topology().findVoters(replica.getShard()) == null)) {
                 finishSave(false);
             } else if (rowScan != null && rowScan.hasNextPage()) {
                 rowScan.readPage(this::convertRows, entry -> addPage(commitPosition, List.of(entry)));
@@ -196,13 +222,27 @@ public final class ReplicaSaver {
         }
 
         private void addEntries(List<Entry> entries) {
-            addPage(nextPosition, entries);
             nextPosition += entries.size();
+            addPage(nextPosition - entries.size(), entries);
         }
 
         private void addPage(long firstPosition, List<Entry> entries) {
-            copies.addPage(record, createPage(replica, firstPosition, entries));
-            batches.runAfterWrite(this::saveNextPage);
+            SavedPage page = createPage(replica, firstPosition, entries);
+            if (!isRemote) {
+                copies.addPage(record, page);
+                batches.runAfterWrite(this::saveNextPage);
+                return;
+            }
+            boolean isLast = (rowScan == null || !rowScan.hasNextPage())
+                    && nextPosition >= firstHeapPosition
+                    && heapEntries.isEmpty();
+            transfers.sendUnstoredPage(record, page, isLast, isStored -> {
+                if (isStored) {
+                    saveNextPage();
+                } else {
+                    finishSave(false);
+                }
+            });
         }
 
         private void finishSave(boolean isComplete) {
@@ -222,6 +262,15 @@ public final class ReplicaSaver {
         saveHeapEntries(replica, firstPosition, SavedCopy.Cause.OVERWRITTEN_ENTRIES, SavedCopyRecord.Stage.UNCONFIRMED);
     }
 
+    /** Like {@link #saveTail}, as a {@code DISCARDED_TAIL}. */
+    public void retainTail(Replica replica, long firstPosition) {
+        if (copies.canRetainTails() && firstPosition <= replica.getLastPosition()) {
+            runtime.countEvent(EventCounts.Event.RETAINED_TAILS);
+            saveHeapEntries(
+                    replica, firstPosition, SavedCopy.Cause.OVERWRITTEN_ENTRIES, SavedCopyRecord.Stage.DISCARDED_TAIL);
+        }
+    }
+
     /** Saves what the replica holds after {@code rowsPosition}, from whose rows its group has gone on. */
     void saveGivenUpWrites(Replica replica, long rowsPosition) {
         long firstPosition = Math.max(rowsPosition, replica.getStablePosition()) + 1;
@@ -235,12 +284,12 @@ public final class ReplicaSaver {
 
     private void saveHeapEntries(
             Replica replica, long firstPosition, SavedCopy.Cause cause, SavedCopyRecord.Stage stage) {
-        SavedCopyRecord.Builder record =
-                copies.startCopy(replica, cause, replica.getLastPosition()).setStage(stage);
+        SavedCopyRecord.Builder record = copies.startCopy(replica, cause, replica.getLastPosition());
         ArrayDeque<Entry> entries = new ArrayDeque<>(replica.copyEntriesFrom(firstPosition));
         while (!entries.isEmpty()) {
             long position = replica.getLastPosition() + 1 - entries.size();
-            copies.addPage(record, createPage(replica, position, pollPage(entries)));
+            SavedPage page = createPage(replica, position, pollPage(entries));
+            copies.addPage(entries.isEmpty() ? record.setStage(stage) : record, page);
         }
     }
 

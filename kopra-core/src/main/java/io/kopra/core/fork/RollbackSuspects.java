@@ -3,6 +3,7 @@ package io.kopra.core.fork;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import io.kopra.api.proto.Join;
+import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.model.SiteSets;
@@ -117,10 +118,18 @@ final class RollbackSuspects {
         }
     }
 
+    static int findSilentSites(VoterSet voters) {
+        return ((1 << voters.getSiteCount()) - 1) & ~voters.selectMemberSites(RollbackSuspects::isAnswering);
+    }
+
     /** A new peer counts as responsive before its first reply, which a rolled-back one never sends. */
-    private static int findSilentSites(VoterSet voters) {
-        return ((1 << voters.getSiteCount()) - 1)
-                & ~voters.selectMemberSites(peer -> peer.isKnownResponsive() && peer.getRoundTripMicros() > 0);
+    static boolean isAnswering(Peer peer) {
+        return peer.isKnownResponsive() && peer.getRoundTripMicros() > 0;
+    }
+
+    /** Returns the voter sets as of the last tick. */
+    List<VoterSet> getVoterSets() {
+        return voterSets;
     }
 
     private long computeWindowEndNanos() {

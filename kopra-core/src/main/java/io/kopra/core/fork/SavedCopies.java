@@ -16,6 +16,7 @@ import io.kopra.api.proto.SavedWrite;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.Table;
 import io.kopra.core.model.ClientPositions;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
@@ -77,6 +78,13 @@ public final class SavedCopies {
     private final Map<Long, Long> copyIdsByHistoryId = new HashMap<>();
 
     private final Map<Long, RemoteRead> remoteReadsByCopyId = new HashMap<>();
+    private final DiscardedTails discardedTails = new DiscardedTails();
+
+    /** The members whose replicas of a copy count, and how many of them must have each. */
+    private Set<Integer> usableHolderIds = Set.of();
+
+    private int requiredHolderCount = 1;
+    private boolean isDiskDiscarded;
     private long lastCheckedCopyId;
     private boolean isReadingState;
 
@@ -125,6 +133,7 @@ public final class SavedCopies {
     void addPage(SavedCopyRecord.Builder record, SavedPage page) {
         int pageIndex = record.getCopy().getPageCount();
         batches.saveMetadata(createPageKey(record.getCopy().getCopyId(), pageIndex), page.toByteString());
+        record.setByteCount(record.getByteCount() + page.getSerializedSize());
         record.getCopyBuilder().setPageCount(pageIndex + 1);
         saveRecord(record.build());
     }
@@ -133,23 +142,54 @@ public final class SavedCopies {
     void saveRecord(SavedCopyRecord record) {
         cacheRecord(record);
         batches.saveMetadata(createRecordKey(record), record.toByteString());
+        deleteExcessTails();
+    }
+
+    boolean canRetainTails() {
+        return runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7) && !runtime.isDiskFull();
+    }
+
+    private void deleteExcessTails() {
+        long wallMillis = runtime.environment().clock().getWallMillis();
+        for (SavedCopyRecord record = discardedTails.findExcessRecord(wallMillis);
+                record != null;
+                record = discardedTails.findExcessRecord(wallMillis)) {
+            deleteCopy(record);
+        }
     }
 
     private void cacheRecord(SavedCopyRecord record) {
         long copyId = record.getCopy().getCopyId();
-        unreportedRecords.remove(copyId);
+        discardedTails.removeRecord(unreportedRecords.remove(copyId));
+        discardedTails.addRecord(record);
         if (record.getStage() == SavedCopyRecord.Stage.REPORTED
                 && record.getCopy().getHasAllRows()) {
             copyIdsByHistoryId.put(record.getCopy().getHistoryId(), copyId);
         }
-        if (record.getStage() == SavedCopyRecord.Stage.REPORTED
-                && record.getCopy().getPageCount() > 0
-                && !record.getIsReplicated()) {
-            unreplicatedIds.add(copyId);
-        } else {
-            unreplicatedIds.remove(copyId);
-        }
+        reviewHolders(record);
         (record.getStage() == SavedCopyRecord.Stage.REPORTED ? reportedRecords : unreportedRecords).put(copyId, record);
+    }
+
+    private void reviewHolders(SavedCopyRecord record) {
+        boolean isTransferable = record.getStage() == SavedCopyRecord.Stage.REPORTED
+                || (isDiskDiscarded && record.getStage() == SavedCopyRecord.Stage.DISCARDED_TAIL);
+        long holderCount = record.getHolderIdsList().stream()
+                .filter(memberId -> isDiskDiscarded || usableHolderIds.contains(memberId))
+                .count();
+        if (isTransferable && record.getCopy().getPageCount() > 0 && holderCount < requiredHolderCount) {
+            unreplicatedIds.add(record.getCopy().getCopyId());
+        } else {
+            unreplicatedIds.remove(record.getCopy().getCopyId());
+        }
+    }
+
+    /** From now on a reported copy is unreplicated unless {@code requiredCount} of {@code memberIds} have had it. */
+    void selectHolders(Set<Integer> memberIds, int requiredCount) {
+        if (!isDiskDiscarded && !memberIds.equals(usableHolderIds)) {
+            usableHolderIds = memberIds;
+            requiredHolderCount = requiredCount;
+            reportedRecords.values().forEach(this::reviewHolders);
+        }
     }
 
     /** Returns the record of the copy in any stage, or null. */
@@ -167,18 +207,18 @@ public final class SavedCopies {
         return own.getPageCount() > 0 && own.getGroupId().equals(copy.getGroupId());
     }
 
-    /** Returns the reported copies that have content, and that no other member has had, in a view. */
+    /** Returns the copies that have content, and that too few other members have had, in a view. */
     Set<Long> getUnreplicatedIds() {
         return unreplicatedIds;
     }
 
     /** Called before the disk is discarded, after which no copy on it counts as a replica. */
     public void requireReplication() {
-        reportedRecords.values().stream()
-                .filter(SavedCopyRecord::getIsReplicated)
+        isDiskDiscarded = true;
+        Stream.concat(reportedRecords.values().stream(), listRecords(SavedCopyRecord.Stage.DISCARDED_TAIL).stream())
                 .toList()
                 .forEach(record ->
-                        cacheRecord(record.toBuilder().clearIsReplicated().build()));
+                        cacheRecord(record.toBuilder().clearHolderIds().build()));
     }
 
     public boolean hasReportedCopies() {
@@ -196,7 +236,7 @@ public final class SavedCopies {
         deletePages(record.getCopy());
         batches.saveMetadata(createRecordKey(record), null);
         reportedRecords.remove(record.getCopy().getCopyId());
-        unreportedRecords.remove(record.getCopy().getCopyId());
+        discardedTails.removeRecord(unreportedRecords.remove(record.getCopy().getCopyId()));
         unreplicatedIds.remove(record.getCopy().getCopyId());
         remoteReadsByCopyId.remove(record.getCopy().getCopyId());
         copyIdsByHistoryId.remove(
@@ -209,7 +249,7 @@ public final class SavedCopies {
         }
     }
 
-    /** Deletes the reported and the retained copies among {@code copyIds}. */
+    /** Deletes the listed copies among {@code copyIds}. */
     public void deleteCopies(List<Long> copyIds) {
         copyIds.stream()
                 .map(this::findRecord)
@@ -221,12 +261,18 @@ public final class SavedCopies {
 
     private static boolean isListed(SavedCopyRecord record) {
         return record.getStage() == SavedCopyRecord.Stage.REPORTED
-                || record.getStage() == SavedCopyRecord.Stage.RETAINED;
+                || record.getStage() == SavedCopyRecord.Stage.RETAINED
+                || record.getStage() == SavedCopyRecord.Stage.DISCARDED_TAIL;
     }
 
     /** Called at the start of an erasure. */
     public void deleteRetainedCopies() {
         listRecords(SavedCopyRecord.Stage.RETAINED).forEach(this::deleteCopy);
+    }
+
+    /** Called before {@link #describeErasureBlocker}, since the erasure itself may have overwritten tails. */
+    public void deleteDiscardedTails() {
+        listRecords(SavedCopyRecord.Stage.DISCARDED_TAIL).forEach(this::deleteCopy);
     }
 
     public void fillStatus(NodeStatus.Builder status) {
@@ -320,6 +366,7 @@ public final class SavedCopies {
 
     /** Checks one copy in each tick for a deletion of its group. {@code callSubmitter} reaches a group of another member. */
     public void runTick(BiConsumer<Call, Consumer<Response>> callSubmitter) {
+        deleteExcessTails();
         Long copyId = reportedRecords.higherKey(lastCheckedCopyId);
         lastCheckedCopyId = copyId == null ? 0 : copyId;
         SavedCopyRecord record = reportedRecords.get(lastCheckedCopyId);

@@ -42,6 +42,7 @@ import io.kopra.core.fork.OverwrittenEntries;
 import io.kopra.core.fork.RejectedRows;
 import io.kopra.core.fork.ReplicaSaver;
 import io.kopra.core.fork.SavedCopies;
+import io.kopra.core.fork.SavedCopyTransfers;
 import io.kopra.core.paxos.Acceptor;
 import io.kopra.core.paxos.BatchFollower;
 import io.kopra.core.paxos.Elections;
@@ -119,6 +120,7 @@ final class Roles {
     final Scrubber scrubber;
     private final ValueIndexer valueIndexer;
     final SavedCopies savedCopies;
+    final SavedCopyTransfers copyTransfers;
     private final RejectedRows rejectedRows;
     private final ForkResolver forkResolver;
     private final OverwrittenEntries overwrittenEntries;
@@ -282,7 +284,9 @@ final class Roles {
 
         valueIndexer = new ValueIndexer(runtime, localVoter, replicas, this::submitCall);
         savedCopies = new SavedCopies(runtime, localVoter, batches, replicas);
-        saver = new ReplicaSaver(runtime, localVoter, batches, replicas, savedCopies);
+        copyTransfers =
+                new SavedCopyTransfers(runtime, batches, savedCopies, topology::getShardMap, topology.getMemberId());
+        saver = new ReplicaSaver(runtime, localVoter, batches, replicas, savedCopies, copyTransfers);
         rejectedRows = new RejectedRows(
                 runtime, replicas, replicaLog, saver, savedCopies, this::submitCall, this::releaseGroupPins);
         scrubber = new Scrubber(
@@ -297,8 +301,7 @@ final class Roles {
                 new ChecksumResponder(runtime, groupMessenger, replicas, replicaLog, learner, rejectedRows),
                 new UploadCollector(runtime, localVoter, replicas, valueIndexer, this::submitCall));
         forkResolver = new ForkResolver(runtime, groupMessenger, replicaLog, learner, saver, scrubber::recordFork);
-        overwrittenEntries = new OverwrittenEntries(
-                runtime, localVoter, replicaLog, saver, savedCopies, peerRecords::getPeerRollbackMillis);
+        overwrittenEntries = new OverwrittenEntries(runtime, localVoter, replicaLog, saver, savedCopies, peerRecords);
         erasureBarrier = new ErasureBarrier(runtime, groupMessenger, replicas, retention, savedCopies);
         erasureResponder = new ErasureResponder(runtime, groupMessenger, batches, learner, retention);
         erasureSweeper = new ErasureSweeper(runtime, replicas, this::submitCall);

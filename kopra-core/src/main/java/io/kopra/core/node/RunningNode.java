@@ -17,7 +17,6 @@ import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.Network;
 import io.kopra.core.environment.RestartException;
 import io.kopra.core.erasure.ValueIndexBarrier;
-import io.kopra.core.fork.SavedCopyTransfers;
 import io.kopra.core.membership.Membership;
 import io.kopra.core.membership.copy.HeaderCheckpoints;
 import io.kopra.core.membership.copy.Resync;
@@ -80,8 +79,6 @@ final class RunningNode implements Membership.Host {
     private final NodeRecord nodeRecord;
     private final long runId;
     private final Set<Integer> abandonedIds;
-
-    private final SavedCopyTransfers copyTransfers;
 
     /** The node is about to restart, and treats every further frame and map as delayed until then. */
     private boolean isRestarting;
@@ -173,8 +170,6 @@ final class RunningNode implements Membership.Host {
                 membership::handleRestart,
                 this::handleProvenLoss,
                 membership::getFallbackState);
-        copyTransfers = new SavedCopyTransfers(
-                runtime, batches, roles.savedCopies, topology::getShardMap, nodeRecord.getMemberId());
         generationRequester = new GenerationRequester(
                 topology, messenger, batches, peerRecords, runId, check, membership::handleGenerationRequest);
         topology.getGenerationGate()
@@ -234,7 +229,7 @@ final class RunningNode implements Membership.Host {
     private void runTick() {
         if (topology.isDiskVerified()) {
             roles.runTick();
-            copyTransfers.runTick();
+            roles.copyTransfers.runTick();
         } else {
             detector.runTick();
             roles.changeLog.persistOverdueAccepts();
@@ -464,7 +459,7 @@ final class RunningNode implements Membership.Host {
                             Handshake.newBuilder().setHeaderReply(reply)));
         } else if (handshake.hasSavedCopyPart() || handshake.hasSavedCopyReceipt()) {
             if (topology.isDiskVerified()) {
-                copyTransfers.handleHandshake(frame, handshake);
+                roles.copyTransfers.handleHandshake(frame, handshake);
             }
         } else {
             rollbackGuard.handleHandshake(frame, handshake);

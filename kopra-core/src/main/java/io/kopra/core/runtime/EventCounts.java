@@ -57,6 +57,8 @@ public final class EventCounts {
         DIVERGED_GROUPS,
         /** Messages that were dropped because their sender is on another side of a fork. */
         HISTORY_CONFLICTS,
+        /** Uncommitted entries that were saved when they were discarded, with no sign of a rollback. */
+        RETAINED_TAILS,
         LOADED_REPLICAS,
         WRITTEN_HEADERS,
         WAL_BATCHES,

@@ -234,6 +234,7 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
                                 + " for deleted groups; repeat the command later");
             }
             // A peer's barrier may have made this node save a copy after its own barrier had ended.
+            node.getSavedCopies().deleteDiscardedTails();
             String blocker = node.getSavedCopies().describeErasureBlocker();
             if (blocker != null) {
                 throw new KopraException(ErrorCode.UNAVAILABLE, blocker);

@@ -277,6 +277,10 @@ class DiskDiscardScenarioTest {
 
     @Test
     void savedCopySurvivesTheLossOfItsDisk() {
+        saveCopyAndEraseItsDisk();
+    }
+
+    private void saveCopyAndEraseItsDisk() {
         forked.commitPlacement(GROUP_ID, A, List.of(A, B));
         script.runFor(LEASE_NANOS);
         forked.forkCluster(() -> script.commitWrites(A, List.of(GROUP_ID), 3), () -> forked.commitWrite(GROUP_ID, B))
@@ -289,6 +293,40 @@ class DiskDiscardScenarioTest {
         script.runFor(5 * LEASE_NANOS);
 
         forked.assertLostCommitsAreSaved(GROUP_ID);
+    }
+
+    @Test
+    void savedCopyIsSentAgainAfterTheLossOfAHolder() {
+        saveCopyAndEraseItsDisk();
+
+        script.getMachine(A).getData().wipeDisks().run();
+        script.runFor(5 * LEASE_NANOS);
+
+        forked.assertLostCommitsAreSaved(GROUP_ID);
+    }
+
+    /** A has the entry that C has acknowledged only in its tail, and is replaced before it learns of any other history. */
+    @Test
+    void removedNodeSendsItsTailToAMember() {
+        forked.commitPlacement(GROUP_ID, C, List.of(C, A, B));
+        script.runFor(LEASE_NANOS);
+        Runnable heal = forked.forkCluster(
+                () -> {
+                    forked.submitWrite(GROUP_ID, C);
+                    script.runUntil(() -> !forked.commits.isEmpty());
+                },
+                () -> {});
+        Machine removed = script.getMachine(A);
+        Runnable restart = removed.killProcess();
+        heal.run();
+        replaceStoppedNode();
+
+        restart.run();
+        script.runUntil(() -> removed.getData().getMemberId() == 0);
+
+        forked.includesUnreported = true;
+        assertThat(forked.readSavedActionIds(GROUP_ID))
+                .contains(forked.commits.getFirst().actionId());
     }
 
     @Test

@@ -51,6 +51,9 @@ final class ForkedCluster {
     /** If false, each side writes at once, before it suspects the other. */
     boolean awaitsSuspicion = true;
 
+    /** If true, {@link #listCopies} and its callers also see the copies that no status reports. */
+    boolean includesUnreported;
+
     ForkedCluster(int siteCount) {
         this(new ScriptedCluster(Timing.DEFAULT, Collections.nCopies(siteCount, 1)));
         script.cluster.startNodes();
@@ -168,8 +171,10 @@ final class ForkedCluster {
     List<SavedCopy> listCopies(Machine machine) {
         return callNode(
                 machine,
-                (node, onResult) ->
-                        onResult.accept(node.getSavedCopies().listCopies(ListSavedCopiesRequest.getDefaultInstance())));
+                (node, onResult) -> onResult.accept(node.getSavedCopies()
+                        .listCopies(ListSavedCopiesRequest.newBuilder()
+                                .setIncludesUnreported(includesUnreported)
+                                .build())));
     }
 
     /** Returns the saved copies that the statuses of the running nodes report, without their replicas. */

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import io.kopra.api.Limits;
 import io.kopra.api.proto.AcknowledgeForksRequest;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
@@ -25,11 +26,13 @@ import io.kopra.core.wire.Applied;
 import io.kopra.core.wire.StableNotice;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.workload.Action;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -196,8 +199,11 @@ class SavedCopyScenarioTest {
 
     /** C acknowledges a write, and returns to its snapshot before A learns of the commit. */
     @Test
-    @KnownBug(name = "restored_leader_loses_commit_without_report", failure = "is in a saved copy")
     void commitIsSavedAlthoughNoPeerHasSeenItsRestoredLeaderVote() {
+        loseCommitOfRestoredLeader();
+    }
+
+    private void loseCommitOfRestoredLeader() {
         forked.commitPlacement(GROUP_ID, C, List.of(C, A, B));
         forked.commitWrite(GROUP_ID, C);
         script.runFor(LEASE_NANOS);
@@ -211,13 +217,91 @@ class SavedCopyScenarioTest {
         heal.run();
         script.runFor(20 * LEASE_NANOS);
 
+        forked.includesUnreported = true;
+        assertLostCommitsAreSaved();
+    }
+
+    /** The tail is the same as if C had crashed before its own vote was durable, so a report would be false after most crashes. */
+    @Test
+    @KnownBug(name = "restored_leader_loses_commit_without_report", failure = "the reported copies")
+    void commitIsReportedAlthoughNoPeerHasSeenItsRestoredLeaderVote() {
+        loseCommitOfRestoredLeader();
+
+        assertThat(forked.listReportedCopies()).as("the reported copies").isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void discardedTailIsDeletedAfterADayOrByAnErasure(boolean isErased) {
+        loseCommitOfRestoredLeader();
+        restartNode(A);
+        assertThat(countStoredPages(A)).isOne();
+
+        if (isErased) {
+            assertThat(findErasureBlocker(A)).isEmpty();
+        } else {
+            script.getHardware(A).clock.stepWallClock(Duration.ofDays(1).toMillis());
+        }
+        script.runFor(LEASE_NANOS);
+
+        assertThat(countStoredPages(A)).isZero();
+    }
+
+    /** C leads and acknowledges a write that only A's tail has. Its disk is erased before A can prove its rollback. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forkIsReportedAlthoughTheRestoredDiskIsErased(boolean restartsSurvivor) {
+        forked.commitPlacement(GROUP_ID, C, List.of(C, B));
+        Runnable heal = forked.forkCluster(
+                () -> {
+                    forked.submitWrite(GROUP_ID, C);
+                    script.runUntil(() -> !forked.commits.isEmpty());
+                },
+                () -> commitWrites(B, 2));
+        script.getMachine(C).getData().wipeDisks().run();
+        if (restartsSurvivor) {
+            restartNode(B);
+        }
+
+        heal.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(forked.listReportedCopies())
+                .extracting(SavedCopy::getCause)
+                .containsExactly(SavedCopy.Cause.OVERWRITTEN_ENTRIES);
         assertLostCommitsAreSaved();
     }
 
     @Test
-    void replicaWithAFullDiskKeepsItsRowsUntilItCanSaveThem() {
-        Runnable heal = forkGroup("ab", 3, 1);
+    void replicaWithAFullDiskSavesItsPagesOnAnotherNode() {
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B));
+        script.runFor(LEASE_NANOS);
+        Runnable heal = forked.forkCluster(() -> commitWrites(A, 9), () -> {
+            commitWrites(B, 1);
+            for (int index = 0; index < 3; index++) {
+                Action action = script.testbed
+                        .registry()
+                        .createAction(null, List.of(), List.of(), Limits.MAX_PAGE_BYTES / 2, 0);
+                script.awaitSuccesses(List.of(script.execute(B, script.createWrite(GROUP_ID, action))));
+            }
+        });
         Runnable freeDisk = script.getHardware(B).fullDisk.addHold();
+
+        heal.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(countStoredPages(B)).isZero();
+        assertThat(countStoredPages(A)).isGreaterThan(1);
+        freeDisk.run();
+        assertLostCommitsAreSaved();
+    }
+
+    @Test
+    void replicaKeepsItsRowsWhileNoDiskHasSpaceForThem() {
+        Runnable heal = forkGroup("ab", 3, 1);
+        List<Runnable> diskHolds = Stream.of(A, B, C)
+                .map(site -> script.getHardware(site).fullDisk.addHold())
+                .toList();
         heal.run();
         script.runFor(10 * LEASE_NANOS);
 
@@ -225,7 +309,7 @@ class SavedCopyScenarioTest {
         assertThat(Objects.requireNonNull(script.getMachine(A).getStatus()).getDivergencesList())
                 .anyMatch(divergence -> divergence.getRepairedSitesCount() == 0);
 
-        freeDisk.run();
+        diskHolds.forEach(Runnable::run);
         script.runFor(10 * LEASE_NANOS);
         assertLostCommitsAreSaved();
     }
@@ -240,7 +324,6 @@ class SavedCopyScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "rejected_replica_waits_for_disk_space", failure = "the error of the read that needs B's vote")
     void rejectedReplicaWithAFullDiskVotesForACurrentRead() {
         Runnable heal = forkGroup("ab", 3, 1);
         Runnable _ = script.getHardware(B).fullDisk.addHold();

@@ -82,14 +82,15 @@ public final class DiskDiscard {
         checkContext = new ReleaseCheck.Context(
                 runtime,
                 replicas,
-                new ReplicaSaver(runtime, localVoter, batches, replicas, copies),
+                new ReplicaSaver(runtime, localVoter, batches, replicas, copies, transfers),
                 this::getShardMap,
                 _ -> true,
                 (source, request) -> sender.sendBulkHandshake(
                         source.getAddress(),
                         getShardMap(),
                         Handshake.newBuilder().setHeaderRequest(request)),
-                this::finishCheck);
+                this::finishCheck,
+                /* retainsAllTails= */ true);
         replicas.storeAllReplicas(() -> {
             isStored = true;
             startChecks();

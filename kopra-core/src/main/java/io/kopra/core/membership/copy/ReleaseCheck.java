@@ -29,7 +29,6 @@ import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +45,7 @@ final class ReleaseCheck {
     /**
      * @param isStored tells whether the store has the current headers of a shard, and otherwise starts to write them
      * @param onFinished gets the shard
+     * @param retainsAllTails the node may have missed the end of its logs, so their tails are not the voters' last proposals
      */
     record Context(
             NodeRuntime runtime,
@@ -54,7 +54,8 @@ final class ReleaseCheck {
             Supplier<ShardMap> shardMap,
             IntPredicate isStored,
             BiConsumer<Member, CopyRequest.Builder> sender,
-            IntConsumer onFinished) {}
+            IntConsumer onFinished,
+            boolean retainsAllTails) {}
 
     /** {@code isRepeated} means that the sources have seemed to lack these groups in an earlier request. */
     private record Page(List<ListedHeader> headers, ByteString nextKey, boolean isRepeated) {}
@@ -64,6 +65,7 @@ final class ReleaseCheck {
     private final boolean comparesAllGroups;
     private final Map<Integer, List<ListedHeader>> repliesByMemberId = new HashMap<>();
     private final ArrayDeque<String> unsavedGroupIds = new ArrayDeque<>();
+    private final ArrayDeque<String> tailGroupIds = new ArrayDeque<>();
     private ByteString startKey;
 
     /** Present while its groups are being compared. */
@@ -88,6 +90,8 @@ final class ReleaseCheck {
         }
         if (!unsavedGroupIds.isEmpty()) {
             saveNextGroup();
+        } else if (!tailGroupIds.isEmpty()) {
+            retainNextTail();
         } else if (page != null && hasEnoughReplies()) {
             comparePage(page);
         } else if (page != null) {
@@ -111,6 +115,7 @@ final class ReleaseCheck {
             boolean hasRows = !header.getLacksRows() && header.getCommitPosition() > 0;
             if (!ShardRecords.isSystemGroup(groupId)
                     && (header.getStablePosition() < header.getCommitPosition()
+                            || (retainsTails() && header.getCommitPosition() < header.getLastPosition())
                             || (hasRows
                                     && (comparesAllGroups || header.getState().getAbsentSites() != 0)))) {
                 headers.add(ListedHeader.newBuilder()
@@ -183,18 +188,39 @@ final class ReleaseCheck {
 
     /** The sources answer at different times, so entries may have been trimmed after one's answer and before another's. */
     private void comparePage(Page compared) {
-        List<ListedHeader> lostHeaders = IntStream.range(0, compared.headers().size())
-                .filter(index -> isLost(
-                        compared.headers().get(index).getHeader(),
-                        repliesByMemberId.values().stream()
-                                .map(reply -> reply.get(index).getHeader())
-                                .toList()))
-                .mapToObj(compared.headers()::get)
-                .toList();
+        List<ListedHeader> lostHeaders = new ArrayList<>();
+        for (int index = 0; index < compared.headers().size(); index++) {
+            ListedHeader own = compared.headers().get(index);
+            List<GroupHeader> headers = listRepliedHeaders(index);
+            boolean isLost = isLost(own.getHeader(), headers);
+            if (isLost) {
+                lostHeaders.add(own);
+            } else if (retainsTails() && mayHaveLostTail(own.getHeader(), headers)) {
+                tailGroupIds.add(own.getGroupId());
+            }
+        }
         if (compared.isRepeated()) {
             lostHeaders.forEach(listed -> unsavedGroupIds.add(listed.getGroupId()));
         }
         startPage(new Page(compared.isRepeated() ? List.of() : lostHeaders, startKey, true));
+    }
+
+    private boolean retainsTails() {
+        return comparesAllGroups || context.retainsAllTails();
+    }
+
+    private List<GroupHeader> listRepliedHeaders(int index) {
+        return repliesByMemberId.values().stream()
+                .map(reply -> reply.get(index).getHeader())
+                .toList();
+    }
+
+    /** No header shows whether a source has the entries of a tail. Those of a group that was deleted since must not return. */
+    private static boolean mayHaveLostTail(GroupHeader own, List<GroupHeader> headers) {
+        long deletionPosition = own.getState().getLastDeletion().getPosition();
+        return own.getCommitPosition() < own.getLastPosition()
+                && headers.stream()
+                        .allMatch(header -> header.getState().getLastDeletion().getPosition() <= deletionPosition);
     }
 
     /** Returns whether the sources with {@code headers} may lack a commit of {@code own}, in their rows and retained entries. */
@@ -221,6 +247,15 @@ final class ReleaseCheck {
             }
         }
         return heldPosition < own.getCommitPosition();
+    }
+
+    private void retainNextTail() {
+        isBusy = true;
+        context.replicas().withReplica(tailGroupIds.remove(), replica -> {
+            context.saver().retainTail(replica, replica.getCommitPosition() + 1);
+            isBusy = false;
+            advanceCheck();
+        });
     }
 
     private void saveNextGroup() {

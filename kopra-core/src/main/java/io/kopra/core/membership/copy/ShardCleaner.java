@@ -74,7 +74,8 @@ public final class ShardCleaner {
                         context.getRecord(shard).getEpoch(),
                         () -> {}),
                 (source, request) -> context.sendRequest(source.getMemberId(), request),
-                this::finishCheck);
+                this::finishCheck,
+                /* retainsAllTails= */ false);
         try (StoreSnapshot snapshot = runtime.environment().storage().acquireSnapshot()) {
             learnedGenerations = StoreKeys.readShardValues(snapshot, StoreKeys.LEARNED_GENERATIONS);
         }

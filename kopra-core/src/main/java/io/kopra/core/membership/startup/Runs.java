@@ -167,7 +167,8 @@ public final class Runs {
     /** Returns whether the store has a saved copy for which {@link #discardData} sets the data aside. */
     public static boolean hasSavedCopies(NodeRuntime runtime) {
         return SavedCopies.readRecords(runtime).stream()
-                .anyMatch(record -> record.getStage() != SavedCopyRecord.Stage.RETAINED);
+                .anyMatch(record -> record.getStage() != SavedCopyRecord.Stage.RETAINED
+                        && record.getStage() != SavedCopyRecord.Stage.DISCARDED_TAIL);
     }
 
     /** Has the host delete the data, or set it aside. */

@@ -6,7 +6,6 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.PeerStatus;
-import io.kopra.api.proto.RevokedKey;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.DataLossHandler;
 import io.kopra.core.environment.Environment;
@@ -25,6 +24,7 @@ import io.kopra.server.peer.PeerDialer;
 import io.kopra.server.peer.PeerNetwork;
 import io.kopra.server.peer.TrafficCounters;
 import io.kopra.server.procedure.DeployedProcedures;
+import io.kopra.server.procedure.LastDeployment;
 import io.kopra.server.reactor.Priority;
 import io.kopra.server.reactor.Reactor;
 import io.kopra.server.reactor.SystemClock;
@@ -86,6 +86,7 @@ final class NodeInstance {
     private final DeployedProcedures procedures;
     private final Node node;
     private final RevocationList revocations;
+    private final LastDeployment lastDeployment;
     private final AdmissionQueue admission;
     private final RequestQueue requests;
     private final RpcServer rpcServer;
@@ -146,7 +147,10 @@ final class NodeInstance {
             publishRouting();
             checkAddress(config);
             revocations = new RevocationList(
-                    resources.getDataDirectory().getOpenPath(), monitor::getShardMap, this::repeatRevocation);
+                    resources.getDataDirectory().getOpenPath(),
+                    monitor::getShardMap,
+                    key -> repeatChange(MembershipChange.newBuilder().setRevokeKey(key)));
+            lastDeployment = new LastDeployment(resources.getDataDirectory().getOpenPath(), monitor::getShardMap);
             Optional<String> clockProblem = localClockTrust.findProblem();
             if (clockProblem.isPresent()) {
                 throw new IOException(clockProblem.get());
@@ -164,6 +168,9 @@ final class NodeInstance {
             throw e;
         }
         storage.startErasures(onStored -> reactor.submitEvent(Priority.CONTROL, () -> node.storeAllGroups(onStored)));
+        procedures.startRedeployment(
+                lastDeployment,
+                state -> repeatChange(MembershipChange.newBuilder().setSetProcedures(state)));
         procedures.startCleanup();
         reactor.setUrgentSyncCheck(node::hasUrgentSync);
         reactor.start(this::finishIteration);
@@ -271,13 +278,12 @@ final class NodeInstance {
                 revocations::refreshKeyHashes);
     }
 
-    private void repeatRevocation(RevokedKey key) {
+    private void repeatChange(MembershipChange.Builder change) {
         reactor.submitEvent(Priority.CONTROL, () -> {
             try {
-                node.changeMembership(
-                        MembershipChange.newBuilder().setRevokeKey(key).build(), _ -> {});
+                node.changeMembership(change.build(), _ -> {});
             } catch (KopraException _) {
-                // The node does not run yet. RevocationList calls this again.
+                // The node does not run yet. The caller repeats the change.
             }
         });
     }
@@ -371,6 +377,7 @@ final class NodeInstance {
                         localClockTrust.findProblem(),
                         syncWatermark.findProblem(),
                         procedures.findProblem(),
+                        lastDeployment.findProblem(),
                         revocations.findProblem())
                 .flatMap(Optional::stream)
                 .toList();

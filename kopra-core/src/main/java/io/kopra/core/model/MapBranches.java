@@ -84,11 +84,34 @@ public final class MapBranches {
         streamBranches(second).forEach(branch -> secondBranches.put(branch.getBranchId(), branch));
         for (MapBranch branch : streamBranches(first).toList().reversed()) {
             MapBranch other = secondBranches.get(branch.getBranchId());
-            if (other != null) {
+            if (other != null && contradictEachOther(branch, other)) {
+                // They have parted at an unknown version. Both may also have assigned some of the lower member ids.
+                return MapBranch.newBuilder()
+                        .setLastVersion(1)
+                        .setLastMemberId(Math.min(branch.getLastMemberId(), other.getLastMemberId()))
+                        .build();
+            } else if (other != null) {
                 return other.getLastVersion() < branch.getLastVersion() ? other : branch;
             }
         }
         return MapBranch.getDefaultInstance();
+    }
+
+    /** Returns whether the branch ids make {@code other} an ancestor of {@code shardMap}, which it cannot be. */
+    static boolean isFalseAncestor(ShardMap shardMap, ShardMap other) {
+        return other.getBranchId() == 0
+                && descendsFrom(shardMap, other)
+                && streamBranches(shardMap)
+                        .anyMatch(branch ->
+                                branch.getBranchId() == 0 && contradictEachOther(branch, describeBranch(other)));
+    }
+
+    /** Data format 6 puts the maps of all branches in branch 0. Within a real branch, {@code last_member_id} never falls. */
+    private static boolean contradictEachOther(MapBranch first, MapBranch second) {
+        int memberIdOrder = Integer.signum(first.getLastMemberId() - second.getLastMemberId());
+        return first.getBranchId() == 0
+                && memberIdOrder != 0
+                && memberIdOrder != Long.signum(first.getLastVersion() - second.getLastVersion());
     }
 
     private static Stream<MapBranch> streamBranches(ShardMap shardMap) {

@@ -30,6 +30,11 @@ public final class MapConflicts {
         if (MapBranches.descendsFrom(own, received)) {
             return own;
         }
+        if (MapBranches.isFalseAncestor(received, own)) {
+            // Frames carry only a branch id and a version, so the other side sees the conflict only in a map of a new
+            // branch.
+            return ProvisionalMaps.supersedeMap(own, received);
+        }
         ShardMap winner = findWinner(own, received);
         if (winner == null) {
             return own;
@@ -80,7 +85,7 @@ public final class MapConflicts {
         List<ShardMap> maps = Stream.of(first, second).sorted(VERSION_ORDER).toList();
         ShardMap lower = maps.getFirst();
         ShardMap higher = maps.getLast();
-        if (MapBranches.descendsFrom(higher, lower)) {
+        if (MapBranches.descendsFrom(higher, lower) && !MapBranches.isFalseAncestor(higher, lower)) {
             return higher;
         }
         MapBranch ancestor = MapBranches.findCommonAncestor(lower, higher);

@@ -78,7 +78,6 @@ class MapConflictsTest {
 
     /** The higher version has never assigned the id of the other's new member, so it is no descendant. */
     @Test
-    @KnownBug(name = "upgrade_misses_map_conflict", failure = "the conflict of the migrated maps")
     void confirmedMapsOfFormat6ConflictIfTheHigherOneLacksAnAssignedMemberId() {
         ShardMap lower = FIRST_MAP.toBuilder()
                 .setVersion(2)
@@ -92,6 +91,29 @@ class MapConflictsTest {
                 .build();
 
         assertThat(MapConflicts.haveConflict(MapBranches.migrateMap(lower), MapBranches.migrateMap(higher)))
+                .as("the conflict of the migrated maps")
+                .isTrue();
+        for (ShardMap received : List.of(higher, ProvisionalMaps.markProvisional(higher, higher, 1L << 40))) {
+            ShardMap selected = MapConflicts.selectMap(lower, received);
+            assertThat(selected.getMembersList()).isEqualTo(lower.getMembersList());
+            assertThat(MapBranches.descendsFrom(received, selected)).isFalse();
+            assertThat(MapConflicts.selectMap(received, selected)).isEqualTo(received);
+            assertThat(MapConflicts.selectMap(selected, received)).isEqualTo(selected);
+        }
+    }
+
+    /** One side has drained member 2, and the other has added a node. One side that does both leaves the same two maps. */
+    @Test
+    @KnownBug(name = "upgrade_misses_map_conflict", failure = "the conflict of the migrated maps")
+    void confirmedMapsOfFormat6ConflictIfOnlyTheLowerOneHasMovedAShard() {
+        ShardMap.Builder lower = FIRST_MAP.toBuilder().setVersion(2);
+        lower.getShardsBuilder(1).setEpoch(2).setMemberIds(0, 1);
+        ShardMap.Builder higher = FIRST_MAP.toBuilder().setVersion(4).setLastMemberId(3);
+        higher.addMembersBuilder().setMemberId(3);
+        higher.getShardsBuilder(1).setEpoch(4).setMemberIds(0, 3);
+
+        assertThat(MapConflicts.haveConflict(
+                        MapBranches.migrateMap(lower.build()), MapBranches.migrateMap(higher.build())))
                 .as("the conflict of the migrated maps")
                 .isTrue();
     }

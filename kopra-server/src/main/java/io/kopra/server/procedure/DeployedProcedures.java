@@ -7,6 +7,7 @@ import io.kopra.api.KopraException;
 import io.kopra.api.Procedure;
 import io.kopra.api.ProcedureVersions;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ProcedureState;
 import io.kopra.api.proto.ProcedureVersion;
 import io.kopra.client.ClientConfig;
 import io.kopra.client.KopraClient;
@@ -28,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +79,12 @@ public final class DeployedProcedures implements ProcedureSource, Closeable {
     private final ScheduledExecutorService cleaner = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("kopra-jar-cleaner").daemon().factory());
 
+    private final ScheduledExecutorService redeployer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("kopra-redeployer").daemon().factory());
+
+    /** The jars that stay on disk although they are not loaded. */
+    private volatile Supplier<List<String>> retainedHashes = List::of;
+
     /** Held while versions are unloaded, so that a new load of one waits for the deletion of its directory. */
     private final Object directoryLock = new Object();
 
@@ -99,6 +107,28 @@ public final class DeployedProcedures implements ProcedureSource, Closeable {
     /** Starts to unload inactive versions, and to repeat failed loads. It must follow the first {@link #selectVersion}. */
     public void startCleanup() {
         var _ = cleaner.scheduleWithFixedDelay(this::unloadExpiredVersions, 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** Starts to repeat a deployment that the shard map loses. It must precede {@link #startCleanup}. */
+    public void startRedeployment(LastDeployment lastDeployment, Consumer<ProcedureState> stateSubmitter) {
+        retainedHashes = lastDeployment::getJarHashes;
+        var _ = redeployer.scheduleWithFixedDelay(
+                () -> lastDeployment.runStep(this::restoreJars, stateSubmitter), 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** The cluster may have lost the jars too. A jar that this node lacks is read from there. */
+    private CompletableFuture<?> restoreJars(List<String> jarHashes) {
+        try (KopraClient client = new KopraClient(clientConfig.get())) {
+            for (String jarHash : jarHashes) {
+                Path jar = getVersionDirectory(jarHashes).resolve(jarHash + ".jar");
+                if (JarStore.hasHash(jar, jarHash)) {
+                    var _ = new JarStore(client, READ_TIMEOUT).uploadJar(Files.readAllBytes(jar));
+                }
+            }
+            return prepareVersion(jarHashes);
+        } catch (IOException | RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     @Override
@@ -282,6 +312,7 @@ public final class DeployedProcedures implements ProcedureSource, Closeable {
 
     private synchronized boolean isDirectoryUsed(Path versionDirectory) {
         return getVersionDirectory(activeVersion.getJarHashesList()).equals(versionDirectory)
+                || getVersionDirectory(retainedHashes.get()).equals(versionDirectory)
                 || versionsByHashes.keySet().stream()
                         .map(this::getVersionDirectory)
                         .anyMatch(versionDirectory::equals);
@@ -290,6 +321,7 @@ public final class DeployedProcedures implements ProcedureSource, Closeable {
     /** Keeps the jars on disk for the next start. The event loop must have stopped. */
     @Override
     public void close() throws IOException {
+        redeployer.shutdownNow();
         cleaner.close();
         loaders.shutdownNow();
         synchronized (directoryLock) {

@@ -15,12 +15,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LostDeploymentScenarioTest {
-    /** Only A and B commit the deployment. B returns with an older disk, and is forced to start without A. */
+    /** Only A and B commit the deployment. B returns with an older disk, and A with an empty one. */
     @Test
-    @KnownBug(
-            name = "lost_map_reverts_procedure_version",
-            failure = "the active version after the skipped node's return")
-    void deploymentReturnsWithANodeThatHasSeenIt() {
+    @KnownBug(name = "lost_map_reverts_procedure_version", failure = "the active version after the loss")
+    void deploymentSurvivesTheLossOfEveryDiskThatHasSeenIt() {
         LossScript losses = LossScript.startCluster(1, 1, 1);
         ScriptedCluster script = losses.script();
         Runnable restartLagging = script.getMachine(C).killProcess();
@@ -31,7 +29,7 @@ class LostDeploymentScenarioTest {
                 ProcedureVersion.newBuilder().addJarHashes("0".repeat(64)).build());
         assertThat(script.changeMembership(A, MembershipChange.newBuilder().setSetProcedures(deployed)))
                 .isNull();
-        Runnable restartSkipped = script.getMachine(A).killProcess();
+        Runnable restartSkipped = script.getMachine(A).getData().wipeDisks();
         restoreForced.run();
         script.cluster.getNetwork().resetConnections(script.cluster.getMachines());
         restartLagging.run();
@@ -43,7 +41,7 @@ class LostDeploymentScenarioTest {
         script.awaitSettledMembers();
 
         assertThat(script.getMachine(C).getShardMap().getProcedures().getActiveNumber())
-                .as("the active version after the skipped node's return")
+                .as("the active version after the loss")
                 .isEqualTo(deployed.getActiveNumber());
     }
 }

@@ -246,7 +246,8 @@ class CommandFailureTest extends ServerFixture {
             throw new KopraException(ErrorCode.UNAVAILABLE, "Injected");
         });
         assertThat(client.appendMessage(BOB_INBOX, createLargeMessage("c", 2 << 20)))
-                .startsWith("t NO [UNAVAILABLE]");
+                .startsWith("* BYE [UNAVAILABLE]")
+                .doesNotContain("t NO");
     }
 
     @Test

@@ -192,8 +192,11 @@ class FolderIdentityTest extends ServerFixture {
             throw new KopraException(ErrorCode.UNAVAILABLE, "Injected");
         };
         interceptor.interceptOnce(matchMethod("executeRead"), failure);
-        assertThat(client.runImap("FETCH 1:* (BODY[])")).startsWith("t NO [UNAVAILABLE]");
+        assertThat(client.runImap("FETCH 1:* (BODY[])"))
+                .startsWith("* BYE [UNAVAILABLE]")
+                .doesNotContain("t NO");
 
+        client = selectInbox(startServer(interceptor), ALICE);
         interceptor.interceptOnce(matchCall(AccountCall::hasStoreFlags), failure);
         assertThat(client.runImap("FETCH 1:* (BODY[])")).contains("* BYE").doesNotContain("t NO");
         assertThat(other.requireOk("STATUS INBOX (UNSEEN)")).contains("UNSEEN 3");

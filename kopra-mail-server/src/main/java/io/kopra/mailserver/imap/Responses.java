@@ -15,6 +15,7 @@ import org.apache.james.imap.api.message.request.ImapRequest;
 import org.apache.james.imap.api.message.response.StatusResponse;
 import org.apache.james.imap.api.message.response.StatusResponseFactory;
 import org.apache.james.imap.message.request.AbstractMessageRangeRequest;
+import org.apache.james.imap.message.request.AppendRequest;
 import org.apache.james.imap.message.response.UnpooledStatusResponseFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,10 @@ final class Responses {
             code = "EXPUNGEISSUED";
         } else if (Refusal.MESSAGE_CLAIMED.isCauseOf(exception)) {
             code = "INUSE";
+        }
+        // After any NO to these commands, mbsync takes the message for bad, and never transfers it.
+        if (code.equals("UNAVAILABLE") && (request instanceof FetchItemsRequest || request instanceof AppendRequest)) {
+            return createBye("[UNAVAILABLE] " + exception.getError().getMessage());
         }
         return createNo(request.getTag(), code, exception.getError().getMessage());
     }

@@ -169,11 +169,14 @@ public final class AdminClient implements AutoCloseable {
     public <Q, R> CompletableFuture<R> callMethod(
             String address, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
         CompletableFuture<R> result = new CompletableFuture<>();
-        CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS).withCallCredentials(channelFactory.getRevokedKeys());
         NodeChannel channel = getChannel(address);
         StreamObserver<R> observer = new StreamObserver<>() {
             @Override
             public void onNext(R response) {
+                if (response instanceof ShardMap shardMap) {
+                    channelFactory.getRevokedKeys().adoptShardMap(shardMap);
+                }
                 result.complete(response);
             }
 

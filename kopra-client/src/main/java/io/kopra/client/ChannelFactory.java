@@ -24,6 +24,7 @@ final class ChannelFactory {
 
     private final ClientConfig config;
     private final EventLoopGroup eventLoops;
+    private final RevokedNodeKeys revokedKeys = new RevokedNodeKeys();
     private @Nullable SslContext sslContext;
     private List<Long> tlsModificationTimes = List.of();
     private String lastWarning = "";
@@ -36,6 +37,10 @@ final class ChannelFactory {
 
     EventLoop getEventLoop() {
         return eventLoops.next();
+    }
+
+    RevokedNodeKeys getRevokedKeys() {
+        return revokedKeys;
     }
 
     /** Names plaintext, because a node that expects TLS closes such a connection without a reason. */
@@ -57,7 +62,12 @@ final class ChannelFactory {
     void connectStream(FramedStream stream, String nodeAddress, Runnable onConnected) {
         reloadTlsFiles();
         new StreamDialer(getEventLoop(), sslContext, StreamDialer.HANDSHAKE_TIMEOUT_MILLIS)
-                .connectStream(stream, nodeAddress, config.getDialAddress(nodeAddress), onConnected);
+                .connectStream(stream, nodeAddress, config.getDialAddress(nodeAddress), () -> {
+                    revokedKeys.closeIfRevoked(stream);
+                    if (!stream.isClosed()) {
+                        onConnected.run();
+                    }
+                });
     }
 
     /** Does not wait for the thread, which is a daemon. */

@@ -256,6 +256,8 @@ final class Dispatcher implements NodeEndpoint.Listener {
     @Override
     public void handleShardMap(ShardMap shardMap) {
         router.adoptShardMap(shardMap);
+        channels.getRevokedKeys().adoptShardMap(shardMap);
+        List.copyOf(router.getEndpoints()).forEach(NodeEndpoint::closeRevokedStreams);
     }
 
     @Override

@@ -239,6 +239,15 @@ final class NodeEndpoint implements BatchStream.Listener {
         scheduleTick();
     }
 
+    void closeRevokedStreams() {
+        if (mainStream != null && mainStream.isConnected()) {
+            channels.getRevokedKeys().closeIfRevoked(mainStream);
+        }
+        if (bulkStream != null && bulkStream.isConnected()) {
+            channels.getRevokedKeys().closeIfRevoked(bulkStream);
+        }
+    }
+
     void close(String cause) {
         if (mainStream != null) {
             mainStream.closeStream(cause);
@@ -253,6 +262,8 @@ final class NodeEndpoint implements BatchStream.Listener {
 
     @Override
     public void handleConnected(BatchStream stream) {
+        // A shard map may have arrived since the handshake.
+        channels.getRevokedKeys().closeIfRevoked(stream);
         if (stream.equals(mainStream)) {
             silentTickCount = 0;
             sendTimedProbe(stream);

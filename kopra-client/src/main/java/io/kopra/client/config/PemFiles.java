@@ -1,4 +1,6 @@
 package io.kopra.client.config;
+import java.security.cert.Certificate;
+import com.google.common.hash.Hashing;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -23,6 +25,11 @@ public final class PemFiles {
     private static final int LINE_LENGTH = 64;
 
     private PemFiles() {}
+
+    /** Returns what identifies a certificate and its renewals in a revocation. */
+    public static String hashPublicKey(Certificate certificate) {
+        return Hashing.sha256().hashBytes(certificate.getPublicKey().getEncoded()).toString();
+    }
 
     /** Returns at least one certificate. */
     public static X509Certificate[] readCertificates(Path file) throws IOException {

@@ -1,4 +1,5 @@
 package io.kopra.server.security;
+import io.kopra.client.config.PemFiles;
 
 import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
@@ -103,9 +104,7 @@ public final class Credential {
 
     /** Returns what identifies a certificate and its renewals in a revocation. */
     public static String hashPublicKey(X509Certificate certificate) {
-        return Hashing.sha256()
-                .hashBytes(certificate.getPublicKey().getEncoded())
-                .toString();
+        return PemFiles.hashPublicKey(certificate);
     }
 
     /** Returns whether {@code revokedKeyHashes} has this key, in which case every later {@link #checkRole} fails. */

@@ -124,7 +124,6 @@ class AccessControlTest {
     }
 
     @Test
-    @KnownBug(name = "clients_accept_revoked_node", failure = "the commits through the revoked node")
     void clientStopsUsingANodeWhoseKeyItsShardMapRevokes() throws Exception {
         server.shardMap = server.shardMap.toBuilder()
                 .addRevokedKeys(RevokedKey.newBuilder().setKeyHash(tls.getKeyHash()))
@@ -137,10 +136,26 @@ class AccessControlTest {
             assertThat(IntStream.range(0, 5)
                             .mapToObj(_ ->
                                     client.commitWrites("group", Writes.getDefaultInstance(), Duration.ofSeconds(10)))
-                            .toList()
-                            .getLast())
+                            .filter(outcome -> !(outcome instanceof CommitOutcome.Committed))
+                            .findFirst())
                     .as("the commits through the revoked node")
-                    .isNotInstanceOf(CommitOutcome.Committed.class);
+                    .get()
+                    .asString()
+                    .contains("is revoked");
+        }
+    }
+
+    @Test
+    void adminClientSendsNoCallToANodeWhoseKeyItsShardMapRevokes() throws Exception {
+        server.shardMap = server.shardMap.toBuilder()
+                .addRevokedKeys(RevokedKey.newBuilder().setKeyHash(tls.getKeyHash()))
+                .build();
+        ClientConfig config = server.prepareClient(authority.issueAdminCertificate("admin", ONE_DAY));
+
+        try (AdminClient admin = new AdminClient(config)) {
+            admin.fetchShardMap(server.address, ONE_DAY).join();
+
+            assertThatThrownBy(admin.getStatus(server.address, ONE_DAY)::join).hasMessageContaining("is revoked");
         }
     }
 

@@ -95,7 +95,7 @@ final class ActionExecutor {
             return ByteString.EMPTY;
         }
         StoredDeadLetter deadLetter = Inbox.decodeDeadLetter(encodedLetter, entry);
-        Authority authority = Authorities.intersectAuthorities(callerAuthority, deadLetter.getAuthority(), groupId);
+        Authority authority = Authorities.computeReplayAuthority(callerAuthority, deadLetter.getAuthority(), groupId);
         return executeMessage(deadLetter.getDeadLetter().getMessage(), groupId, authority, entry);
     }
 

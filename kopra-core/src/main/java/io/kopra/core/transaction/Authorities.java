@@ -83,6 +83,22 @@ public final class Authorities {
                 .build();
     }
 
+    /**
+     * Returns the authority with which {@code caller} replays a dead letter of {@code groupId}. Release 0.5.0 matched a prefix at
+     * any character, and so acknowledged messages from {@code ten/a} to {@code tenant/b}. An admin's replay confines such a
+     * message to its receiver's side, here the prefix {@code tenant}.
+     */
+    static Authority computeReplayAuthority(Authority caller, Authority sender, String groupId) {
+        String prefix = sender.getGroupPrefix();
+        if (caller.getIsPrivileged() && groupId.startsWith(prefix) && !matchesPrefix(groupId, prefix)) {
+            int separatorIndex = groupId.indexOf(DEFAULT_SEPARATOR, prefix.length());
+            sender = sender.toBuilder()
+                    .setGroupPrefix(separatorIndex < 0 ? groupId : groupId.substring(0, separatorIndex))
+                    .build();
+        }
+        return intersectAuthorities(caller, sender, groupId);
+    }
+
     /** Returns what both may do, with the key of {@code first}. Both must have access to {@code groupId}, so the shorter prefix matches all that the longer does. */
     static Authority intersectAuthorities(Authority first, Authority second, String groupId) {
         checkAccess(first, groupId);

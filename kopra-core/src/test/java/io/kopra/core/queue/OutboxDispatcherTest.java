@@ -293,7 +293,6 @@ class OutboxDispatcherTest {
     }
 
     @Test
-    @KnownBug(name = "upgrade_makes_unreplayable_dead_letters", failure = "is outside the caller's prefix")
     void adminReplaysAStoredMessageOutsideItsSendersPrefix() {
         network.sendMessage("message", List.of(RECEIVER_ID));
         assertDrained();

@@ -9,7 +9,7 @@ import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts how often the handlers of messages have timed out at this node. The receiver's leader counts, because a timeout
+ * Counts the consecutive timeouts of messages' handlers at this node. The receiver's leader counts, because a timeout
  * may come after the deadline of its delivery, and so never reach the sender.
  */
 public final class HandlerTimeouts {
@@ -32,6 +32,13 @@ public final class HandlerTimeouts {
             if (timeoutCounts.size() > MAX_MESSAGES) {
                 timeoutCounts.pollFirstEntry();
             }
+        }
+    }
+
+    /** The handler of {@code call} has ended in time, with a retryable refusal. {@link DeliveryStream#MAX_DEFERRAL} bounds those. */
+    public void recordDeferral(Call call) {
+        if (call.hasDelivery()) {
+            timeoutCounts.remove(createId(call));
         }
     }
 

@@ -531,6 +531,8 @@ public final class WritePipeline {
                 conflictSampler.countRequest(replica.getGroupId());
             } else if (response.getError().getCode() == ErrorCode.PROCEDURE_TIMEOUT) {
                 handlerTimeouts.recordTimeout(call.getCall());
+            } else if (response.getError().getIsRetryable()) {
+                handlerTimeouts.recordDeferral(call.getCall());
             }
             if (entry != null || !tryAwaitTurn(queue, call, response, position)) {
                 queue.replies.add(new WriteQueue.Reply(call, response, position, entry != null));

@@ -119,13 +119,23 @@ final class RevocationCommands {
                 throw createRefusal(
                         "This command uses the key of " + file + ". Use another admin certificate, or pass --force");
             }
-            if (!isForced && Identity.readFromCertificate(certificate).hasRole(Identity.Role.NODE)) {
+            RevokedKey.Builder key = RevokedKey.newBuilder();
+            Identity identity = null;
+            try {
+                identity = Identity.readFromCertificate(certificate);
+                key.setGroupPrefix(identity.groupPrefix()).setIsPrivileged(identity.hasRole(Identity.Role.ADMIN));
+            } catch (CertificateParsingException exception) {
+                // A certificate without a role has no permissions, but another certificate may have its key.
+                if (!isForced) {
+                    throw exception;
+                }
+            }
+            if (!isForced && Identity.NODE.equals(identity)) {
                 throw createRefusal(
                         file
                                 + " is a node's certificate. Give that node a new key or decommission it, and then pass --force");
             }
-            return RevokedKey.newBuilder()
-                    .setKeyHash(keyHash)
+            return key.setKeyHash(keyHash)
                     .setSubject(certificate.getSubjectX500Principal().getName())
                     .setRevokedMillis(System.currentTimeMillis())
                     .build();

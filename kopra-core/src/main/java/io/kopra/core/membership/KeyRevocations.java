@@ -1,4 +1,5 @@
 package io.kopra.core.membership;
+import io.kopra.core.model.ClusterVersions;
 
 import com.google.common.collect.Lists;
 import io.kopra.api.KopraException;
@@ -22,8 +23,27 @@ final class KeyRevocations {
                     "key_hash must have 64 lowercase hexadecimal digits, and subject at most %d characters"
                             .formatted(MAX_SUBJECT_CHARS));
         }
-        if (findKeyIndex(shardMap, key.getKeyHash()) >= 0) {
-            return shardMap;
+        if (key.getGroupPrefix().length() > MAX_SUBJECT_CHARS) {
+            throw new KopraException(
+                    ErrorCode.INVALID_REQUEST, "group_prefix must have at most %d characters".formatted(MAX_SUBJECT_CHARS));
+        }
+        if (shardMap.getClusterVersion() < ClusterVersions.RELEASE_0_7) {
+            // No new message names its key yet, so the permissions would also stop all later messages of the key's successor.
+            key = key.toBuilder().clearGroupPrefix().clearIsPrivileged().build();
+        }
+        int index = findKeyIndex(shardMap, key.getKeyHash());
+        if (index >= 0) {
+            RevokedKey storedKey = shardMap.getRevokedKeys(index);
+            return storedKey.hasGroupPrefix() || !key.hasGroupPrefix()
+                    ? shardMap
+                    : shardMap.toBuilder()
+                            .setVersion(shardMap.getVersion() + 1)
+                            .setRevokedKeys(
+                                    index,
+                                    storedKey.toBuilder()
+                                            .setGroupPrefix(key.getGroupPrefix())
+                                            .setIsPrivileged(key.getIsPrivileged()))
+                            .build();
         }
         if (shardMap.getRevokedKeysCount() >= MAX_KEY_COUNT) {
             throw new KopraException(

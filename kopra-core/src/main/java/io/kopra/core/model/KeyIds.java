@@ -1,4 +1,5 @@
 package io.kopra.core.model;
+import io.kopra.core.proto.Authority;
 
 import io.kopra.api.proto.RevokedKey;
 import io.kopra.api.proto.ShardMap;
@@ -12,12 +13,18 @@ public final class KeyIds {
         return HexFormat.fromHexDigitsToLong(keyHash, 0, 2 * Long.BYTES);
     }
 
-    /** Returns false if {@code keyId} is 0, which stands for an unknown key. */
-    public static boolean isRevoked(ShardMap shardMap, long keyId) {
-        if (keyId == 0 || shardMap.getRevokedKeysCount() == 0) {
+    /** An {@code authority} from before cluster version 3 names no key, so each revoked key with its permissions may be its key. */
+    public static boolean isRevoked(ShardMap shardMap, Authority authority) {
+        if (shardMap.getRevokedKeysCount() == 0) {
             return false;
         }
-        String hashPrefix = HexFormat.of().toHexDigits(keyId);
+        if (authority.getKeyId() == 0) {
+            return shardMap.getRevokedKeysList().stream()
+                    .anyMatch(key -> key.hasGroupPrefix()
+                            && key.getGroupPrefix().equals(authority.getGroupPrefix())
+                            && key.getIsPrivileged() == authority.getIsPrivileged());
+        }
+        String hashPrefix = HexFormat.of().toHexDigits(authority.getKeyId());
         return shardMap.getRevokedKeysList().stream()
                 .map(RevokedKey::getKeyHash)
                 .anyMatch(keyHash -> keyHash.startsWith(hashPrefix));

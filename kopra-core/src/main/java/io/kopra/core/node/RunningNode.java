@@ -140,7 +140,7 @@ final class RunningNode implements Membership.Host {
                         runtime.settings().capacity().minIdsPerFloorRise(),
                         procedures,
                         runtime.clusterVersion()::isAtLeast,
-                        keyId -> KeyIds.isRevoked(topology.getShardMap(), keyId)));
+                        authority -> KeyIds.isRevoked(topology.getShardMap(), authority)));
         listingCheckpoints = new HeaderCheckpoints(topology, replicas);
         membership = new Membership(
                 runtime,

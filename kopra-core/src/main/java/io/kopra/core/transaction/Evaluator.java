@@ -26,7 +26,7 @@ import io.kopra.core.proto.Delivery;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.runtime.ClusterVersionGate;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,15 +54,15 @@ public final class Evaluator {
     private final TransactionRecords transactionRecords;
     private final ActionExecutor actionExecutor;
     private final IntPredicate isVersionEnabled;
-    private final LongPredicate isKeyRevoked;
+    private final Predicate<Authority> isKeyRevoked;
 
-    /** {@code isVersionEnabled} is {@link ClusterVersionGate#isAtLeast}. {@code isKeyRevoked} tests a key id, on any thread. */
+    /** {@code isVersionEnabled} is {@link ClusterVersionGate#isAtLeast}. {@code isKeyRevoked} tests the key of a timer or message, on any thread. */
     public Evaluator(
             NodeSettings.Timing timing,
             int minIdsPerFloorRise,
             ActiveProcedures procedures,
             IntPredicate isVersionEnabled,
-            LongPredicate isKeyRevoked) {
+            Predicate<Authority> isKeyRevoked) {
         this.isKeyRevoked = isKeyRevoked;
         this.isVersionEnabled = isVersionEnabled;
         this.transactionRecords = new TransactionRecords(timing.deduplicationWindow(), minIdsPerFloorRise);
@@ -361,7 +361,7 @@ public final class Evaluator {
         QueueMessage message = StoredMessages.parseMessage(
                 QueueMessage.parser(), delivery.getMessage().toByteString());
         RequestError error = context.state().getIsDeleted() ? RECEIVER_DELETED : refusal;
-        if (error == null && isKeyRevoked.test(delivery.getAuthority().getKeyId())) {
+        if (error == null && isKeyRevoked.test(delivery.getAuthority())) {
             error = SENDER_REVOKED;
         }
         if (error == null) {

@@ -20,7 +20,7 @@ import io.kopra.core.proto.Call;
 import io.kopra.core.proto.StoredTimer;
 import io.kopra.core.proto.TimerState;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * Adds the timer changes of one entry to it (journal/timers.md). A timer fires by moving to the outbox in one entry, with a new
@@ -59,7 +59,7 @@ final class TimerEditor {
     }
 
     /** Evaluates a {@code TimerFiring}. */
-    static Evaluation fireDueTimers(Call call, EntryBuilder entry, LongPredicate isKeyRevoked) {
+    static Evaluation fireDueTimers(Call call, EntryBuilder entry, Predicate<Authority> isKeyRevoked) {
         EvaluationContext context = entry.getContext();
         long confirmedMillis = call.getTimerFiring().getConfirmedMillis();
         long dueMillis = context.state().getTimers().getNextDueMillis();
@@ -158,7 +158,7 @@ final class TimerEditor {
     }
 
     /** Enqueues the first timers that are due at {@code confirmedMillis}, by due time and then by key, and returns their count. It suspends those of a revoked key instead. */
-    private int moveToOutbox(long confirmedMillis, LongPredicate isKeyRevoked) {
+    private int moveToOutbox(long confirmedMillis, Predicate<Authority> isKeyRevoked) {
         int firedCount = 0;
         int messageCount = 0;
         long byteCount = 0;
@@ -178,7 +178,7 @@ final class TimerEditor {
             QueueMessage scheduledMessage = TimerRows.parseMessage(timer);
             QueueMessage message = addDefaultReceiver(scheduledMessage, groupId);
             removeTimer(timerKey, timer);
-            if (isKeyRevoked.test(timer.getAuthority().getKeyId())) {
+            if (isKeyRevoked.test(timer.getAuthority())) {
                 StoredTimer suspendedTimer =
                         timer.toBuilder().setIsSuspended(true).build();
                 layout.createPuts(timerKey, suspendedTimer).forEach(buffer::applyMutation);

@@ -81,7 +81,7 @@ public final class TestGroup implements RowReader {
                 NodeSettings.Capacity.DEFAULT_IDS_PER_FLOOR_RISE,
                 new ActiveProcedures(_ -> Map.of(procedure.getName(), procedure), ProcedureState.getDefaultInstance()),
                 version -> version <= clusterVersion,
-                keyId -> KeyIds.isRevoked(shardMap, keyId));
+                authority -> KeyIds.isRevoked(shardMap, authority));
     }
 
     public long getPosition() {

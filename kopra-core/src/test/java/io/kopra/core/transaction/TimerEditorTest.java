@@ -357,7 +357,6 @@ class TimerEditorTest {
     }
 
     @Test
-    @KnownBug(name = "older_timers_outlive_revocation", failure = "the messages of the revoked key")
     void revocationStopsATimerFromBeforeClusterVersion3() {
         submitWithKey(REVOKED_KEY_ID, createChanges(createSchedule("revoked", 10)));
         group.clusterVersion = ClusterVersions.RELEASE_0_7;
@@ -366,11 +365,24 @@ class TimerEditorTest {
         fireTimers(10);
 
         assertThat(listOutbox()).as("the messages of the revoked key").isEmpty();
+        assertThat(listTimers()).containsExactly("revoked@10 suspended");
+        submitWithKey(VALID_KEY_ID, createChanges(TimerChanges.createResume(Key.fromText("revoked"))));
+        assertThat(fireTimers(10)).isEqualTo(1);
+    }
+
+    @Test
+    void revocationKeepsAnOlderTimerWithOtherPermissions() {
+        group.submitCall(createCall(createChanges(createSchedule("admin", 10))).toBuilder().setIsPrivileged(true).build());
+        group.submitCall(createCall(createChanges(createSchedule("tenant", 10))).toBuilder().setGroupPrefix(GROUP_ID).build());
+        group.clusterVersion = ClusterVersions.RELEASE_0_7;
+        revokeKey();
+
+        assertThat(fireTimers(10)).isEqualTo(2);
     }
 
     private void revokeKey() {
         group.shardMap = ShardMap.newBuilder()
-                .addRevokedKeys(RevokedKey.newBuilder().setKeyHash(REVOKED_KEY_HASH))
+                .addRevokedKeys(RevokedKey.newBuilder().setKeyHash(REVOKED_KEY_HASH).setGroupPrefix(""))
                 .build();
     }
 

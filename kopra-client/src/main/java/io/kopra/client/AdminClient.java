@@ -169,7 +169,9 @@ public final class AdminClient implements AutoCloseable {
     public <Q, R> CompletableFuture<R> callMethod(
             String address, MethodDescriptor<Q, R> method, Q request, Duration timeout) {
         CompletableFuture<R> result = new CompletableFuture<>();
-        CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS).withCallCredentials(channelFactory.getRevokedKeys());
+        CallOptions options = CallOptions.DEFAULT
+                .withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS)
+                .withCallCredentials(channelFactory.getRevokedKeys());
         NodeChannel channel = getChannel(address);
         StreamObserver<R> observer = new StreamObserver<>() {
             @Override

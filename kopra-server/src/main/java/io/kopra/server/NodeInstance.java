@@ -47,6 +47,7 @@ import io.kopra.storage.StorageEnvironment;
 import io.kopra.storage.StorageStatistics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -372,6 +373,16 @@ final class NodeInstance {
                 .putCounters("loop_delays", reactor.getDelayCount());
     }
 
+    private List<String> listSetAsidePaths() {
+        try {
+            return resources.getDataDirectory().listSetAsideDirectories().stream()
+                    .map(Path::toString)
+                    .toList();
+        } catch (IOException exception) {
+            return List.of("a directory that cannot be listed (" + exception + ")");
+        }
+    }
+
     private List<String> listProblems() {
         return Stream.of(
                         localClockTrust.findProblem(),
@@ -388,6 +399,7 @@ final class NodeInstance {
         return resources
                 .getRequestMetrics()
                 .fillStatus(readStatus())
+                .addAllSetAsidePaths(listSetAsidePaths())
                 .addAllSiblingAddresses(resources.getSiblingAddresses())
                 .setCpuTimeNanos(resources.getUsage().getCpuNanos())
                 .putCounters("heap_used_bytes", resources.getUsage().getHeapUsedBytes())

@@ -266,7 +266,7 @@ public final class DataDirectory implements Closeable {
     }
 
     /** Returns the directories that {@link #quarantineData} has created and no operator has deleted, sorted. */
-    List<Path> listSetAsideDirectories() throws IOException {
+    public List<Path> listSetAsideDirectories() throws IOException {
         return DurableFiles.listNames(getOpenPath()).stream()
                 .filter(name -> name.startsWith(SET_ASIDE_DIRECTORY))
                 .sorted()

@@ -208,6 +208,10 @@ public record NodeSummary(
 
     private static void addFindings(List<String> problems, NodeStatus status) {
         problems.addAll(status.getProblemsList());
+        if (status.getSetAsidePathsCount() > 0) {
+            problems.add("keeps old data in %s, which no deletion reaches; delete it once the node is rebuilt"
+                    .formatted(String.join(", ", status.getSetAsidePathsList())));
+        }
         if (status.getSavedCopyCount() > 0) {
             problems.add(
                     "has discarded data that may be acknowledged commits; `kopra fork list` shows its %d saved copies"

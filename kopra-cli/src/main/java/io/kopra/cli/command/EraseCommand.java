@@ -53,7 +53,7 @@ final class EraseCommand implements KopraCommand {
             paramLabel = "ADDRESS",
             split = ",",
             description =
-                    "A removed node whose data no longer exists. Repeat an address for each such node that had it.")
+                    "A removed node or replaced disk whose data no longer exists. Repeat an address for each one that had it.")
     List<String> wipedAddresses = new ArrayList<>();
 
     @Override
@@ -72,27 +72,21 @@ final class EraseCommand implements KopraCommand {
             }
             if (failures.isEmpty()) {
                 terminal.printProgress("Erasing the results of earlier transactions");
-                failures.addAll(prepareErasure(
-                                () -> membership.fetchView().shardMap(),
-                                members -> callMembers(
-                                        admin,
-                                        members,
-                                        AdminGrpc.getPrepareErasureMethod(),
-                                        PrepareErasureRequest.newBuilder()
-                                                .setErasesResults(true)
-                                                .build()),
-                                connection.getTimeout())
+                failures.addAll(runPhase(
+                                admin,
+                                membership,
+                                PrepareErasureRequest.newBuilder().setErasesResults(true))
+                        .failures());
+            }
+            if (failures.isEmpty()) {
+                failures.addAll(runPhase(
+                                admin,
+                                membership,
+                                PrepareErasureRequest.newBuilder().setChecksDeadLetters(true))
                         .failures());
             }
             terminal.printProgress("Waiting until every voter has applied the earlier deletions");
-            Preparation preparation = prepareErasure(
-                    () -> membership.fetchView().shardMap(),
-                    members -> callMembers(
-                            admin,
-                            members,
-                            AdminGrpc.getPrepareErasureMethod(),
-                            PrepareErasureRequest.getDefaultInstance()),
-                    connection.getTimeout());
+            Preparation preparation = runPhase(admin, membership, PrepareErasureRequest.newBuilder());
             failures.addAll(preparation.failures());
             if (!failures.isEmpty()) {
                 terminal.printProgress("The erasure will be incomplete: " + Text.escapeText(failures.getFirst()));
@@ -115,6 +109,14 @@ final class EraseCommand implements KopraCommand {
             return CommandResult.createSuccess(
                     Map.of("node_count", shardMap.getMembersCount()), "Erased the deleted data of every node");
         }
+    }
+
+    private Preparation runPhase(AdminClient admin, MembershipAdmin membership, PrepareErasureRequest.Builder request)
+            throws Exception {
+        return prepareErasure(
+                () -> membership.fetchView().shardMap(),
+                members -> callMembers(admin, members, AdminGrpc.getPrepareErasureMethod(), request.build()),
+                connection.getTimeout());
     }
 
     /**
@@ -169,9 +171,10 @@ final class EraseCommand implements KopraCommand {
         wipedAddresses.forEach(addresses::remove);
         return addresses.isEmpty()
                 ? List.of()
-                : List.of("Nodes that were removed while they were stopped, or with a set-aside/, may keep their rows."
-                        + " Delete their data, but not that of a current member at the same address, and add --wiped "
-                        + String.join(",", addresses));
+                : List.of(
+                        "Nodes that were removed while they were stopped or with a set-aside/, and disks that an empty node has replaced, may keep their rows."
+                                + " Delete their data, but not that of a current member at the same address, and add --wiped "
+                                + String.join(",", addresses));
     }
 
     /** Returns the failures. */

@@ -1,9 +1,8 @@
 package io.kopra.client.config;
-import java.security.cert.Certificate;
-import com.google.common.hash.Hashing;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.hash.Hashing;
 import io.grpc.util.CertificateUtils;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +15,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
+import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.List;
@@ -28,7 +28,9 @@ public final class PemFiles {
 
     /** Returns what identifies a certificate and its renewals in a revocation. */
     public static String hashPublicKey(Certificate certificate) {
-        return Hashing.sha256().hashBytes(certificate.getPublicKey().getEncoded()).toString();
+        return Hashing.sha256()
+                .hashBytes(certificate.getPublicKey().getEncoded())
+                .toString();
     }
 
     /** Returns at least one certificate. */

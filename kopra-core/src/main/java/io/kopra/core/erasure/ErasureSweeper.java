@@ -53,6 +53,10 @@ public final class ErasureSweeper {
         boolean isOfDeletedData(DeletionState sender) {
             return sender.getIsDeleted() || (sequencePosition != 0 && sequencePosition < sender.getSequencePosition());
         }
+
+        boolean mayBeOfDeletedData(DeletionState sender) {
+            return sequencePosition < sender.getDeletionBound();
+        }
     }
 
     /** {@code nextId} is null after the last page. */
@@ -110,6 +114,24 @@ public final class ErasureSweeper {
                         ::advancePass);
     }
 
+    /**
+     * Repeats the check of dead letters. Once {@link #eraseResults} has succeeded on all members, every message from before a
+     * deletion has been delivered, so this finds those that became dead letters after the first visit of their receivers.
+     */
+    public void checkDeadLetters(Consumer<@Nullable String> onFinished) {
+        Set<String> receiverIds = new TreeSet<>();
+        replicas.storeAllReplicas(
+                new GroupPass(
+                        runtime,
+                        header -> header.getState().getDeadLetterCount() > 0,
+                        MAX_PENDING_SWEEPS,
+                        (String groupId, Consumer<@Nullable String> onGroupFinished) -> new GroupSweep(
+                                        groupId, onGroupFinished, () -> addGroupId(receiverIds, groupId))
+                                .eraseDeadLetters(ByteString.EMPTY),
+                        failure -> onFinished.accept(
+                                failure != null ? failure : describeKeptMessages(Set.of(), receiverIds)))::advancePass);
+    }
+
     private static void addGroupId(Set<String> groupIds, String groupId) {
         if (groupIds.size() < MAX_NAMED_GROUPS) {
             groupIds.add(groupId);
@@ -123,7 +145,7 @@ public final class ErasureSweeper {
         }
         return receiverIds.isEmpty()
                 ? null
-                : "Groups keep dead letters that were sent before their senders' deletion, such as "
+                : "Groups keep dead letters that may have been sent before their senders' deletion, such as "
                         + String.join(", ", receiverIds) + "; replay or discard those with `kopra dead-letter`";
     }
 
@@ -166,7 +188,7 @@ public final class ErasureSweeper {
     private final class GroupSweep {
         private final String groupId;
         private final Consumer<@Nullable String> onFinished;
-        /** Runs if the group is not deleted, and so keeps a dead letter with its sender's deleted data. */
+        /** Runs if the group keeps a dead letter that may have its sender's deleted data. */
         private final Runnable onLetterKept;
 
         GroupSweep(String groupId, Consumer<@Nullable String> onFinished, Runnable onLetterKept) {
@@ -263,6 +285,11 @@ public final class ErasureSweeper {
                                 .filter(letter -> letter.isOfDeletedData(deletion))
                                 .map(Letter::id)
                                 .toList();
+                        if (sender.getValue().stream()
+                                .anyMatch(letter ->
+                                        !letter.isOfDeletedData(deletion) && letter.mayBeOfDeletedData(deletion))) {
+                            onLetterKept.run();
+                        }
                         if (ids.isEmpty()) {
                             checkSenders(senders, nextId);
                         } else {

@@ -1,11 +1,11 @@
 package io.kopra.core.membership;
-import io.kopra.core.model.ClusterVersions;
 
 import com.google.common.collect.Lists;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RevokedKey;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ClusterVersions;
 
 /** Changes the revoked keys of a shard map. Each method returns {@code shardMap} itself if that already reflects the change. */
 final class KeyRevocations {
@@ -25,10 +25,12 @@ final class KeyRevocations {
         }
         if (key.getGroupPrefix().length() > MAX_SUBJECT_CHARS) {
             throw new KopraException(
-                    ErrorCode.INVALID_REQUEST, "group_prefix must have at most %d characters".formatted(MAX_SUBJECT_CHARS));
+                    ErrorCode.INVALID_REQUEST,
+                    "group_prefix must have at most %d characters".formatted(MAX_SUBJECT_CHARS));
         }
         if (shardMap.getClusterVersion() < ClusterVersions.RELEASE_0_7) {
-            // No new message names its key yet, so the permissions would also stop all later messages of the key's successor.
+            // No new message names its key yet, so the permissions would also stop all later messages of the key's
+            // successor.
             key = key.toBuilder().clearGroupPrefix().clearIsPrivileged().build();
         }
         int index = findKeyIndex(shardMap, key.getKeyHash());

@@ -137,6 +137,10 @@ final class MapEditor {
     void replaceLostMember(Member lost, Member.Builder successor) {
         int successorId = addMember(successor.clearIsAbandoned().clearKeepsRecoveredData());
         removeMember(lost.getMemberId());
+        if (lost.getState() != MemberState.INVITED) {
+            // Its disk may only be unmounted, or in another machine.
+            recordUnerasedAddress(lost.getAddress());
+        }
         for (int index = 0; index < shards.size(); index++) {
             replaceInShard(index, lost, successorId, successor.getAdmissionToken() == 0);
         }

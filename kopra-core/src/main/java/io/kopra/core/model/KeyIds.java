@@ -1,8 +1,8 @@
 package io.kopra.core.model;
-import io.kopra.core.proto.Authority;
 
 import io.kopra.api.proto.RevokedKey;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.proto.Authority;
 import java.util.HexFormat;
 
 /** A key id is the start of a {@code RevokedKey.key_hash}. Timers and queued messages store that of their caller. */

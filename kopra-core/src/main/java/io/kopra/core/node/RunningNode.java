@@ -663,6 +663,10 @@ final class RunningNode implements Membership.Host {
             getRoles().erasureSweeper.eraseResults(onFinished);
             return;
         }
+        if (request.getChecksDeadLetters()) {
+            getRoles().erasureSweeper.checkDeadLetters(onFinished);
+            return;
+        }
         Consumer<@Nullable String> requestPass = indexFailure -> getRoles()
                 .erasureBarrier
                 .requestPass(failure -> onFinished.accept(failure == null ? indexFailure : failure));

@@ -25,6 +25,7 @@ final class EntryBuilder {
     private boolean hasScheduledTimer;
     private boolean storesVersion3Fields;
     private @Nullable ValueTracker valueTracker;
+    private @Nullable QuotedRows quotedRows;
 
     EntryBuilder(EvaluationContext context, Call call) {
         this.context = context;
@@ -44,6 +45,17 @@ final class EntryBuilder {
 
     boolean storesVersion3Fields() {
         return storesVersion3Fields;
+    }
+
+    /** Reports the user's rows that this entry reads and writes to {@code quotedRows}, unless that is null. */
+    EntryBuilder trackRows(@Nullable QuotedRows quotedRows) {
+        this.quotedRows = quotedRows;
+        return this;
+    }
+
+    @Nullable
+    QuotedRows getQuotedRows() {
+        return quotedRows;
     }
 
     /** Returns the end of the log that this entry follows. */
@@ -96,8 +108,9 @@ final class EntryBuilder {
     }
 
     RowReader getUserRows() {
-        return new RowSpaceReader(
+        RowReader rows = new RowSpaceReader(
                 RowSpace.getUserSpace(context.state()), context.action().meteredRows());
+        return quotedRows == null ? rows : quotedRows.trackReads(rows);
     }
 
     TimerReader getTimers() {
@@ -132,6 +145,9 @@ final class EntryBuilder {
 
     /** Adds an application's mutation. {@link #finishUserMutations} must follow the last one. Both may refuse the write. */
     void addUserMutation(Mutation mutation) {
+        if (quotedRows != null) {
+            quotedRows.addMutation(mutation);
+        }
         if (valueTracker == null) {
             if (state.getValueIndexPhaseValue() == ValueIndexPhase.VALUES_UNCHECKED_VALUE) {
                 ValueIndexBuilder.checkForValues(this);

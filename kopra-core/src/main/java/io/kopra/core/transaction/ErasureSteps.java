@@ -12,6 +12,7 @@ import io.kopra.core.model.HiddenEntries;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.DeadLetterErasure;
 import io.kopra.core.proto.DeletionState;
+import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.ResultErasure;
 import io.kopra.core.proto.StoredDeadLetter;
 import io.kopra.core.proto.TransactionRecord;
@@ -68,18 +69,39 @@ final class ErasureSteps {
             }
         }
         DeletionState.Builder deletion = DeletionState.newBuilder().setIsDeleted(isDeleted);
-        // A restore undoes a deletion.
-        if (entry.getState().getLastDeletion().getPosition()
-                        > entry.getState().getLastRestore().getPosition()
-                && entry.getState().getRunningGeneration() == 0) {
-            deletion.setSequencePosition(OutboxKeys.computeSequencePosition(
-                    entry.getState(), entry.getState().getLastDeletion().getLogPosition()));
+        GroupState state = entry.getContext().state();
+        if (state.getRunningGeneration() == 0) {
+            deletion.setDeletionBound(findDeletionBound(state));
+            if (isDeletedSinceRestore(state)) {
+                deletion.setSequencePosition(deletion.getDeletionBound());
+            }
         }
         ByteString result = deletion.build().toByteString();
         return entry.hasMutations()
                 ? entry.buildAppend(entry.createResponse().setResult(result).build())
                 : new Evaluation.Answer(
                         entry.getContext().createResponse().setResult(result).build());
+    }
+
+    /** Returns {@code DeletionState.deletion_bound}. */
+    static long findDeletionBound(GroupState state) {
+        if (isDeletedSinceRestore(state)) {
+            return Math.max(
+                    1,
+                    OutboxKeys.computeSequencePosition(
+                            state, state.getLastDeletion().getLogPosition()));
+        }
+        // A restore before cluster version 3 has not recorded whether its backup followed a deletion.
+        return state.hasLastRestore() && !state.getLastRestore().hasDeletionBound()
+                ? 1
+                : state.getLastRestore().getDeletionBound();
+    }
+
+    /** A restore undoes a deletion, unless it restores a deleted group. */
+    private static boolean isDeletedSinceRestore(GroupState state) {
+        return state.hasLastDeletion()
+                && state.getLastDeletion().getPosition()
+                        >= state.getLastRestore().getPosition();
     }
 
     /** A handler's error may quote a row. Returns the stored key of the next page of dead letters, or an empty key. */

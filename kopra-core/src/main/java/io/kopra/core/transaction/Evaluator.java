@@ -216,7 +216,9 @@ public final class Evaluator {
                 return createAnswer(context, refusal);
             }
         }
-        EntryBuilder entry = createEntry(call, context);
+        QuotedRows quotedRows =
+                mayRunProcedure(call) && isVersionEnabled.test(ClusterVersions.RELEASE_0_7) ? new QuotedRows() : null;
+        EntryBuilder entry = createEntry(call, context).trackRows(quotedRows);
         // With the id, the event loop need not copy the response.
         Response.Builder response =
                 Response.newBuilder().setRequestId(call.getRequest().getRequestId());
@@ -235,7 +237,7 @@ public final class Evaluator {
                 finishAction(entry);
                 response.setResult(result);
             } catch (KopraException exception) {
-                entry = new EntryBuilder(context, call);
+                entry = new EntryBuilder(context, call).trackRows(quotedRows);
                 response.setError(exception.getError());
             }
         }

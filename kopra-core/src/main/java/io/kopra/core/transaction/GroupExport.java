@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.kopra.api.EncodedFields;
+import io.kopra.api.Jobs;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
@@ -18,11 +19,13 @@ import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Row;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.GroupExistence;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupCut;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.proto.OutboxMessage;
 import io.kopra.core.proto.StoredDeadLetter;
+import io.kopra.core.proto.TransactionRecord;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -63,6 +66,9 @@ public final class GroupExport {
     private GroupChunk.Builder chunk = GroupChunk.newBuilder();
     private long byteCount;
     private int receiverCount;
+
+    /** The size of the rows that the chunk's transaction records quote. */
+    private long quotedBytes;
 
     /** A query has no reservation for decoded messages, which can take 25 times their encoded size. */
     private boolean keepsMessagesEncoded;
@@ -211,8 +217,9 @@ public final class GroupExport {
             if (spaces.get(index).containsKey(nextPageToken)) {
                 range.setEnd(nextPageToken);
             }
-            // An exported message also depends on the rows of its deliveries.
+            // An exported message also depends on the rows of its deliveries, and a record on the rows that it quotes.
             if (spaces.get(index) == RowSpace.OUTBOX_MESSAGES
+                    || mayHaveQuotes(spaces.get(index))
                     || rows.hasBeforeImages(range.build())
                     || !test.test(range.build())) {
                 return false;
@@ -231,6 +238,7 @@ public final class GroupExport {
         chunk = GroupChunk.newBuilder();
         byteCount = 0;
         receiverCount = 0;
+        quotedBytes = 0;
         long messageHeapBytes = 0;
         for (int sliceCount = 0; spaceIndex < spaces.size(); ) {
             RowSpace space = spaces.get(spaceIndex);
@@ -298,7 +306,8 @@ public final class GroupExport {
     private boolean isFull() {
         return byteCount >= MAX_CHUNK_BYTES
                 || chunk.getRowsCount() + chunk.getTransactionRowsCount() + chunk.getTimerRowsCount() >= MAX_CHUNK_ROWS
-                || receiverCount >= Limits.MAX_MESSAGES;
+                || receiverCount >= Limits.MAX_MESSAGES
+                || quotedBytes >= QuotedRows.MAX_CHECKED_BYTES;
     }
 
     private void addRow(RowSpace space, Row row) {
@@ -322,8 +331,30 @@ public final class GroupExport {
             }
             case DEAD_LETTERS -> addMessage(EncodedExport.convertDeadLetter(row));
             case TIMERS, TIMERS_ALTERNATE -> chunk.addTimerRows(RowSpace.decodeRow(row));
-            default -> chunk.addTransactionRows(row);
+            default -> chunk.addTransactionRows(mayHaveQuotes(space) ? eraseDeletedQuotes(row) : row);
         }
+    }
+
+    private boolean mayHaveQuotes(RowSpace space) {
+        return state.getHasRowQuotes()
+                && (space == RowSpace.TRANSACTION_IDS || space == RowSpace.getRestoredIdSpace(state));
+    }
+
+    /** The record keeps its position and error code, so its id never executes again. */
+    private Row eraseDeletedQuotes(Row recordRow) {
+        TransactionRecord record = StoredMessages.parseMessage(TransactionRecord.parser(), recordRow.getValue());
+        return QuotedRows.quotesDeletedData(record, this::readQuotedValue)
+                ? recordRow.toBuilder()
+                        .setValue(ResultEraser.markErased(record, Jobs.classifyResult(record.getResult()))
+                                .toByteString())
+                        .build()
+                : recordRow;
+    }
+
+    private @Nullable ByteString readQuotedValue(ByteString key) {
+        ByteString value = rows.getValue(RowSpace.getUserSpace(state).encodeKey(key));
+        quotedBytes += key.size() + (value == null ? 0 : value.size());
+        return value;
     }
 
     private void addMessage(EncodedExport message) {

@@ -173,6 +173,9 @@ final class RestoredTransactions {
     private static void stageRecord(TransactionId id, TransactionRecord record, EntryBuilder entry) {
         EvaluationContext context = entry.getContext();
         entry.addMutation(RowSpace.getStagingIdSpace(context.state()).createPut(id.bytes(), record.toByteString()));
+        if (record.hasQuotes()) {
+            entry.getState().setHasRowQuotes(true);
+        }
         if (!id.isNamed() || record.getUndoPolicy() != UndoPolicy.UNDO_POLICY_REFUSE) {
             return;
         }
@@ -232,6 +235,10 @@ final class RestoredTransactions {
                 .setPosition(entry.getPosition())
                 .setHasGeneratedIds(lastChunk.hasStoredState())
                 .setMayContainRefusedIds(!lastChunk.hasStoredState() && lastChunk.getIsFromOtherGroup());
+        if (entry.storesVersion3Fields()) {
+            boolean mayFollowDeletion = !lastChunk.hasStoredState() || ErasureSteps.findDeletionBound(backupState) != 0;
+            restore.setDeletionBound(mayFollowDeletion ? entry.createSequence(0).getPosition() + 1 : 0);
+        }
         if (lastChunk.getIsClusterRestore()) {
             restore.setClusterRestorePosition(entry.getPosition())
                     .setClusterRestoreStartPosition(state.getStagingStartPosition());

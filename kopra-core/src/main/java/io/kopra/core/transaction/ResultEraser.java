@@ -96,7 +96,7 @@ final class ResultEraser {
 
     /** Returns the part of {@code record} that deduplication needs. */
     static TransactionRecord eraseRecord(TransactionRecord record) {
-        TransactionRecord.Builder erased = record.toBuilder().clearResult();
+        TransactionRecord.Builder erased = record.toBuilder().clearResult().clearQuotes();
         if (record.hasError()) {
             erased.setError(RequestError.newBuilder()
                     .setCodeValue(record.getError().getCodeValue())

@@ -14,6 +14,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.RowQuotes;
 import io.kopra.core.proto.TransactionRecord;
 import io.kopra.core.proto.UndoPolicy;
 import java.nio.ByteBuffer;
@@ -78,6 +79,12 @@ final class TransactionRecords {
             record.setError(response.getError());
         } else {
             record.setUndoPolicy(chooseUndoPolicy(id, commit, entry));
+        }
+        RowQuotes quotes =
+                entry.getQuotedRows() == null ? null : entry.getQuotedRows().findQuotes(record);
+        if (quotes != null) {
+            record.setQuotes(quotes);
+            entry.getState().setHasRowQuotes(true);
         }
         if (!id.isNamed()) {
             GroupState.Builder state = entry.getState();

@@ -360,6 +360,23 @@ class MapPlannerTest {
     }
 
     @Test
+    void mapRecordsTheDiskOfAMemberThatAnEmptyNodeReplaces() {
+        shardMap = shardMap.toBuilder()
+                .setClusterVersion(ClusterVersions.RELEASE_0_7)
+                .build();
+        MapEditor editor = new MapEditor(shardMap);
+        OperatorChanges.vacateMembers(editor, Set.of(getMember("a0").getMemberId()));
+        shardMap = editor.buildMap();
+
+        for (String nodeName : List.of("a0", "b0")) {
+            planOnce(Map.of(getMember(nodeName).getMemberId(), 1L));
+            settleMap();
+        }
+
+        assertThat(shardMap.getUnerasedAddressesList()).containsExactly("a0:1", "b0:1");
+    }
+
+    @Test
     void mapRecordsOnlyTheRunningMemberThatKeepsDataAfterItsRemoval() {
         shardMap = shardMap.toBuilder()
                 .setClusterVersion(ClusterVersions.RELEASE_0_7)

@@ -31,7 +31,6 @@ import io.kopra.core.proto.GroupState;
 import io.kopra.core.transaction.Evaluation;
 import io.kopra.core.transaction.RowSpace;
 import io.kopra.core.transaction.TestGroup;
-import io.kopra.junit.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -8,6 +8,7 @@ import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.DeadLetterErasure;
@@ -55,7 +56,34 @@ class DeadLetterErasureTest {
     }
 
     @Test
+    void senderThatIsRestoredFromAfterADeletionReportsABound() {
+        group.clusterVersion = ClusterVersions.RELEASE_0_7;
+        group.submitCall(createCall(createCommit().setDeleteGroup(DeleteGroup.getDefaultInstance())));
+        group.submitCall(createCall(TestCalls.createPut("key", "value")));
+
+        for (int restoreCount = 1; restoreCount <= 2; restoreCount++) {
+            group.restoreBackup(group.createBackup());
+
+            assertThat(readDeletionState())
+                    .isEqualTo(DeletionState.newBuilder()
+                            .setDeletionBound(group.getPosition() + 1)
+                            .build());
+        }
+    }
+
+    @Test
+    void restoreBeforeClusterVersion3MayFollowADeletion() {
+        group.submitCall(createCall(TestCalls.createPut("key", "value")));
+
+        group.restoreBackup(group.createBackup());
+
+        assertThat(readDeletionState())
+                .isEqualTo(DeletionState.newBuilder().setDeletionBound(1).build());
+    }
+
+    @Test
     void restoredSenderReportsNoDeletion() {
+        group.clusterVersion = ClusterVersions.RELEASE_0_7;
         group.submitCall(createCall(TestCalls.createPut("key", "value")));
         RestoreChunk.Builder backup = group.createBackup();
         group.submitCall(createCall(createCommit().setDeleteGroup(DeleteGroup.getDefaultInstance())));

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.proto.CommitRequest;
+import io.kopra.api.proto.ExportGroup;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.MessageSequence;
@@ -51,14 +52,15 @@ class KnownTransactionBugsTest {
                 .noneMatch(value -> value.contains(SECRET));
     }
 
+    /** Below cluster version 3, a record does not name the rows that its result quotes. */
     @Test
-    @KnownBug(name = "backup_keeps_deleted_row_in_result", failure = "the backup after the deletion")
-    void backupOmitsADeletedValueThatAProcedureHasReturned() {
+    @KnownBug(name = "backup_keeps_unrecognized_result", failure = "the backup after the deletion")
+    void backupOmitsADeletedValueInAnOlderResult() {
         commitCall(createCall(createPut("secret", SECRET)));
         commitCall(createCall(TestCalls.createProcedureCommit("")));
         deleteSecretRow();
 
-        assertThat(group.createBackup().build().toString())
+        assertThat(group.exportChunk(ExportGroup.getDefaultInstance()).toString())
                 .as("the backup after the deletion")
                 .doesNotContain(SECRET);
     }

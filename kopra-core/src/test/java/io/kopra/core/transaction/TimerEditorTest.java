@@ -36,7 +36,6 @@ import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.MessageSequence;
 import io.kopra.core.proto.OutboxMessage;
 import io.kopra.core.proto.StoredTimer;
-import io.kopra.junit.KnownBug;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -372,8 +371,12 @@ class TimerEditorTest {
 
     @Test
     void revocationKeepsAnOlderTimerWithOtherPermissions() {
-        group.submitCall(createCall(createChanges(createSchedule("admin", 10))).toBuilder().setIsPrivileged(true).build());
-        group.submitCall(createCall(createChanges(createSchedule("tenant", 10))).toBuilder().setGroupPrefix(GROUP_ID).build());
+        group.submitCall(createCall(createChanges(createSchedule("admin", 10))).toBuilder()
+                .setIsPrivileged(true)
+                .build());
+        group.submitCall(createCall(createChanges(createSchedule("tenant", 10))).toBuilder()
+                .setGroupPrefix(GROUP_ID)
+                .build());
         group.clusterVersion = ClusterVersions.RELEASE_0_7;
         revokeKey();
 
@@ -382,7 +385,8 @@ class TimerEditorTest {
 
     private void revokeKey() {
         group.shardMap = ShardMap.newBuilder()
-                .addRevokedKeys(RevokedKey.newBuilder().setKeyHash(REVOKED_KEY_HASH).setGroupPrefix(""))
+                .addRevokedKeys(
+                        RevokedKey.newBuilder().setKeyHash(REVOKED_KEY_HASH).setGroupPrefix(""))
                 .build();
     }
 

@@ -1,11 +1,11 @@
 package io.kopra.server.security;
-import io.kopra.client.config.PemFiles;
 
 import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
 import io.grpc.Status;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.client.config.PemFiles;
 import io.kopra.core.model.KeyIds;
 import io.kopra.server.security.Identity.Role;
 import java.security.cert.Certificate;

@@ -36,7 +36,6 @@ import io.kopra.client.config.TlsFiles;
 import io.kopra.client.transport.ClientProtocol;
 import io.kopra.core.environment.Network;
 import io.kopra.core.proto.Call;
-import io.kopra.junit.KnownBug;
 import io.kopra.junit.TestPorts;
 import io.kopra.server.Fixtures;
 import io.kopra.server.StubServer;

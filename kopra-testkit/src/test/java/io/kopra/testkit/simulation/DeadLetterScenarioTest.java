@@ -13,7 +13,6 @@ import io.kopra.api.proto.SetPlacement;
 import io.kopra.core.erasure.ErasureSweeper;
 import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.SupportedVersions;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
@@ -157,7 +156,6 @@ class DeadLetterScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "dead_letter_escapes_erasure", failure = "the dead letters after a successful erasure")
     void erasureFindsALetterOfClusterVersion2WhoseSenderWasWrittenAgain() {
         script = ScriptedCluster.startWithBuild(new SupportedVersions(ClusterVersions.RELEASE_0_7 - 1));
         createDeadLetters(List.of("receiver"));
@@ -165,11 +163,23 @@ class DeadLetterScenarioTest {
         commitToGroups(List.of(GROUP_ID), DELETION);
         script.commitWrite(A);
 
-        if (eraseResults().isEmpty()) {
-            assertThat(listCountsBySite().getFirst())
-                    .as("the dead letters after a successful erasure")
-                    .isZero();
-        }
+        assertThat(eraseResults()).get().asString().contains("dead letters", "receiver");
+        assertThat(listCountsBySite().getFirst()).isOne();
+    }
+
+    @Test
+    void secondCheckFindsALetterThatAroseAfterTheVisitOfItsReceiver() {
+        List<String> receiverIds = List.of("receiver");
+        assertThat(eraseResults()).isEmpty();
+        createDeadLetters(receiverIds);
+        script.commitWrites(A, receiverIds, 1);
+        commitToGroups(List.of(GROUP_ID), DELETION);
+
+        List<Optional<String>> failures =
+                startErasure(PrepareErasureRequest.newBuilder().setChecksDeadLetters(true));
+        script.runUntil(() -> !failures.isEmpty());
+
+        assertThat(failures.getFirst()).get().asString().contains("dead letters", "receiver");
     }
 
     @Test
@@ -210,13 +220,14 @@ class DeadLetterScenarioTest {
     }
 
     private List<Optional<String>> startErasure() {
+        return startErasure(PrepareErasureRequest.newBuilder().setErasesResults(true));
+    }
+
+    private List<Optional<String>> startErasure(PrepareErasureRequest.Builder request) {
         List<Optional<String>> failures = new ArrayList<>();
         script.getMachine(A)
-                .runOnNode(node -> node.prepareErasure(
-                        PrepareErasureRequest.newBuilder()
-                                .setErasesResults(true)
-                                .build(),
-                        failure -> failures.add(Optional.ofNullable(failure))));
+                .runOnNode(node ->
+                        node.prepareErasure(request.build(), failure -> failures.add(Optional.ofNullable(failure))));
         return failures;
     }
 

@@ -12,6 +12,7 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Procedure;
+import io.kopra.api.ProcedureRefusedException;
 import io.kopra.api.Transaction;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.Consistency;
@@ -46,6 +47,7 @@ class DeliveryScenarioTest {
     private static final ByteString HANDLER_VALUE = ByteString.copyFromUtf8("handled");
 
     private int runCount;
+    private boolean defersEveryOtherRun;
 
     @ParameterizedTest
     @CsvSource({"1, 500", "8, 1000", "1, 6000"})
@@ -74,6 +76,18 @@ class DeliveryScenarioTest {
                         .getRowsList())
                 .extracting(Row::getValue)
                 .containsOnlyOnce(HANDLER_VALUE);
+    }
+
+    @Test
+    void timeoutsBetweenRetryableRefusalsMakeNoDeadLetter() {
+        Duration timeout = Duration.ofMillis(500);
+        defersEveryOtherRun = true;
+        ScriptedCluster script = startCluster(timeout, 6);
+
+        deliverMessages(script, 1, timeout);
+
+        assertThat(listDeadLetterCodes(script)).isEmpty();
+        assertThat(runCount).isEqualTo(7);
     }
 
     @ParameterizedTest
@@ -180,6 +194,9 @@ class DeliveryScenarioTest {
                 if (++runCount > timeoutCount) {
                     transaction.putValue(HANDLER_KEY, HANDLER_VALUE);
                     return ByteString.EMPTY;
+                }
+                if (defersEveryOtherRun && runCount % 2 == 0) {
+                    throw ProcedureRefusedException.createRetryable("BUSY", "Repeat the call");
                 }
                 script.cluster.delayRunningJob(procedureTimeout.toNanos());
                 throw new ProcedureAbortedException(ErrorCode.PROCEDURE_TIMEOUT, "The procedure timed out");

@@ -14,7 +14,7 @@
 | The prefix ends with ASCII punctuation, or the id ends or continues with `/` | Chosen |
 
 **Stored messages.** Receivers were checked only when a message was enqueued, so an outbox of 0.5.0 can hold a message from `tenant1` to `tenant10/bob`. The receiver now checks too, and
-makes it a dead letter with `PERMISSION_DENIED`. Its replay is refused: `intersectAuthorities` chose the longer prefix, so a replay by `tenant10/` would have run the message with that tenant's permissions.
+makes it a dead letter with `PERMISSION_DENIED`. Only [an admin](upgrade_makes_unreplayable_dead_letters.md) may replay it: `intersectAuthorities` chose the longer prefix, so a replay by `tenant10/` would have run the message with that tenant's permissions.
 
 **Related.** `--group-prefix "$UNSET"` issued a certificate for all groups, and is now refused. `group list --prefix` stays a plain text search: it needs an admin certificate, and changes nothing.
 

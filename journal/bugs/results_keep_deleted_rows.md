@@ -1,21 +1,15 @@
 # results_keep_deleted_rows
 
-Also `backup_keeps_deleted_row_in_result`. Open: without `erase-deleted`, no fix keeps the promise of transaction ids.
+Open: without `erase-deleted`, no fix keeps the promise of named ids. [Backups](backup_keeps_deleted_row_in_result.md) omit such results.
 
-**Found by** an independent model testing backups, and by the author of [erase_keeps_procedure_results](erase_keeps_procedure_results.md).
+**Found by** the author of [erase_keeps_procedure_results](erase_keeps_procedure_results.md).
 
-**How it showed.** A procedure deleted a row and returned its value. The transaction's record kept that value, on the nodes and in every later backup.
+**How it shows.** A procedure deletes a row and returns its value. The transaction's record keeps that value on the nodes.
 
-**Why both promises cannot hold.** A repeat of a named id gets the first result for ever, also after the restore of a backup that has the id. Here the result *is* the deleted value.
-Whatever can answer that repeat has the value. For a queue's `pop`, the result is also the only copy that the caller can still get after a lost response.
+**Why no fix is possible.** Let a call with a named id pop a random value, and let its response be lost. The manual promises that a repeat at any later time gets the first result.
+The repeat does not contain the value, so a cluster that can answer it after a restart has the value in its files. Any time limit on the files therefore breaks that promise, and loses the caller's only copy.
+The limit of 7 days is promised only for deleted groups, whose results the deletion erases. For rows, the operator decides: `erase-deleted` erases all earlier results.
 
-| Option | Objection |
-|---|---|
-| Backups omit results | After every restore, each repeat gets `is_result_erased`, which programs take for a deleted group. It loses confirmed data by default |
-| Results expire after five days | The same for every named id, without a restore |
-| Erase a result when a row that its call has read is deleted | The record would need the call's read set, and each delete a search of all records. The `pop` would lose its result at once |
-| A sweep expires the generated ids of idle groups | It keeps both promises, but costs a commit in every group that becomes idle, and leaves the named ids. Not built |
-
-So the operator chooses: `erase-deleted` erases all earlier results, and a backup that follows it has none. The manual's steps for erasing a row from a repository lacked that command, and now begin with it.
+The proof does not cover generated ids. Their records expire with later commits, so an idle group keeps them. A sweep could expire them, at the cost of a commit in each group that becomes idle. It is not built.
 
 **Test.** `KnownTransactionBugsTest.deletedValueLeavesTheResultOfANamedIdWithinSevenDays` stays as an expected failure.

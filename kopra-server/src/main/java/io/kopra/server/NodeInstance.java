@@ -88,6 +88,10 @@ final class NodeInstance {
     private final Node node;
     private final RevocationList revocations;
     private final LastDeployment lastDeployment;
+
+    /** An empty node can wait long for its admission, and refuses the keys that this map revokes meanwhile. */
+    private volatile ShardMap peerShardMap = ShardMap.getDefaultInstance();
+
     private final AdmissionQueue admission;
     private final RequestQueue requests;
     private final RpcServer rpcServer;
@@ -276,7 +280,7 @@ final class NodeInstance {
                         procedures,
                         storage::eraseDeletedData),
                 network,
-                revocations::refreshKeyHashes);
+                () -> revocations.refreshKeyHashes(peerShardMap));
     }
 
     private void repeatChange(MembershipChange.Builder change) {
@@ -353,6 +357,10 @@ final class NodeInstance {
         if (shardMap != monitor.getShardMap()) {
             localClockTrust.checkMembers(shardMap);
             monitor.publishShardMap(shardMap);
+        }
+        // This follows the node's own map, so that no moment lacks both.
+        if (node.getPeerShardMap() != peerShardMap) {
+            peerShardMap = node.getPeerShardMap();
         }
     }
 

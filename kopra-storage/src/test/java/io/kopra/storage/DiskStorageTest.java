@@ -1,4 +1,6 @@
 package io.kopra.storage;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import io.kopra.junit.KnownBug;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -176,6 +178,20 @@ class DiskStorageTest {
 
         DurableFiles.deleteTree(path.resolve("set-aside"));
         assertThat(storage.eraseDeletedData().get()).isNull();
+    }
+
+    @Test
+    @KnownBug(name = "set_aside_keeps_deleted_group", failure = "the erasure with set-aside data")
+    void erasureReachesDataThatWasSetAside() throws Exception {
+        writeBatches(1, 100, 0);
+        storage.close();
+        directory.quarantineData("damaged");
+        openStorage();
+        storage.startErasures(this::submitWrites);
+
+        assertThat(catchThrowable(() -> storage.eraseDeletedData().get()))
+                .as("the erasure with set-aside data")
+                .isNull();
     }
 
     /** A rename has the effect of a mount: open files stay in the hidden directory, and the name leads to another. */

@@ -331,6 +331,11 @@ public final class Node implements CallHandler {
         return running != null ? running.getShardMap() : startupCheck == null ? null : startupCheck.getShardMap();
     }
 
+    /** Returns the map that peers have sent to this node while it has none of its own. Otherwise, the result has version 0. */
+    public ShardMap getPeerShardMap() {
+        return getShardMap() == null ? joinRequester.getShardMap() : ShardMap.getDefaultInstance();
+    }
+
     /** Returns which sites serve this node's shards in another's place. */
     public Redirect getRedirect() {
         if (running != null) {

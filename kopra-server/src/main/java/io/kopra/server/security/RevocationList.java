@@ -1,4 +1,5 @@
 package io.kopra.server.security;
+import com.google.common.collect.Sets;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -67,6 +68,14 @@ public final class RevocationList {
             state.getLostKeysList().stream().findFirst().ifPresent(revoker);
         }
         return keyHashes;
+    }
+
+    /** Adds the keys of {@code peerShardMap}. They are not saved, because that map may be stale or of another cluster. */
+    public Set<String> refreshKeyHashes(ShardMap peerShardMap) {
+        Set<String> ownKeyHashes = refreshKeyHashes();
+        return peerShardMap.getRevokedKeysCount() == 0
+                ? ownKeyHashes
+                : Sets.union(ownKeyHashes, Set.copyOf(Lists.transform(peerShardMap.getRevokedKeysList(), RevokedKey::getKeyHash)));
     }
 
     private void applyShardMap(ShardMap shardMap) {

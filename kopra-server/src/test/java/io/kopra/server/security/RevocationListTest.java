@@ -60,6 +60,15 @@ class RevocationListTest {
     }
 
     @Test
+    void emptyNodeRefusesTheKeysOfItsPeersMapWithoutSavingThem() {
+        shardMap = ShardMap.getDefaultInstance();
+
+        assertThat(openList().refreshKeyHashes(REVOKING_MAP)).containsExactly("hash");
+
+        assertThat(openList().refreshKeyHashes()).isEmpty();
+    }
+
+    @Test
     void anotherClusterInheritsNoKey() {
         RevocationList list = openList();
         shardMap = OTHER_BRANCH.toBuilder().setClusterId("other").build();

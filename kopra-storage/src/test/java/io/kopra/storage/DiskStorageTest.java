@@ -1,9 +1,8 @@
 package io.kopra.storage;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import io.kopra.junit.KnownBug;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
@@ -14,6 +13,7 @@ import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.proto.WalBatch;
+import io.kopra.junit.KnownBug;
 import io.kopra.storage.wal.WalSettings;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package io.kopra.server.security;
-import com.google.common.collect.Sets;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
 import io.kopra.api.proto.RevokedKey;
 import io.kopra.api.proto.ShardMap;
@@ -75,7 +75,9 @@ public final class RevocationList {
         Set<String> ownKeyHashes = refreshKeyHashes();
         return peerShardMap.getRevokedKeysCount() == 0
                 ? ownKeyHashes
-                : Sets.union(ownKeyHashes, Set.copyOf(Lists.transform(peerShardMap.getRevokedKeysList(), RevokedKey::getKeyHash)));
+                : Sets.union(
+                        ownKeyHashes,
+                        Set.copyOf(Lists.transform(peerShardMap.getRevokedKeysList(), RevokedKey::getKeyHash)));
     }
 
     private void applyShardMap(ShardMap shardMap) {

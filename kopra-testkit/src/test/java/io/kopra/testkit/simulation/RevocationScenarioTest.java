@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Test;
 
 /** Which nodes learn of a revocation. */
 class RevocationScenarioTest {
-    private static final RevokedKey KEY = RevokedKey.newBuilder().setKeyHash("1".repeat(64)).build();
+    private static final RevokedKey KEY =
+            RevokedKey.newBuilder().setKeyHash("1".repeat(64)).build();
 
     private final ScriptedCluster script = new ScriptedCluster(Timing.DEFAULT, List.of(1, 1, 1));
 

@@ -3,6 +3,8 @@ package io.kopra.storage.groupstore;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -105,14 +107,34 @@ final class ErasureSweep {
         long urgentStepBytes = maxStepBytes / 2 / (plan.isDue() ? CLEANING_SLOWDOWN_FACTOR : 1);
         long stepBytes = Math.clamp((long) dueBytes, isUrgent ? urgentStepBytes : 0, maxStepBytes);
         // A smaller step would end with small segments.
-        if ((!isUrgent && stepBytes < Math.min(settings.segmentBytes(), largeStepBytes)) || deferStep(limits)) {
+        if (!isUrgent && stepBytes < Math.min(settings.segmentBytes(), largeStepBytes)) {
             return plan;
+        }
+        if (deferStep(limits)) {
+            return isUrgent && deferralCount % 2 == 1 ? planErasureByCleaning(plan, nowMillis, limits) : plan;
         }
         return new CleaningPolicy.Plan(
                 plan.victims(),
                 plan.isDue() || isUrgent || stepBytes >= largeStepBytes,
                 plan.foldsEagerly() || isRequested,
                 Math.min(stepBytes, Math.min(limits.stepBytes(), limits.unreservedStepBytes())));
+    }
+
+    /**
+     * Returns a plan that cleans one segment which the urgent pass must empty, or {@code plan} if none fits. A step's garbage is spread
+     * over many segments, so with little free space each step would cost the cleaning of all of them. Cleaning empties a segment once.
+     */
+    private CleaningPolicy.Plan planErasureByCleaning(
+            CleaningPolicy.Plan plan, long nowMillis, SpaceBudget.Limits limits) {
+        double overdueMillis = OVERDUE_AGE * settings.erasurePeriod().toMillis();
+        return segments.getLiveSegments().stream()
+                .filter(segment -> segment.firstCheckpoint > limits.pinnedCheckpointNumber())
+                .filter(segment ->
+                        segment.needsErasure() || CleaningPolicy.getAgeMillis(segment, nowMillis) > overdueMillis)
+                .min(Comparator.comparingDouble(segment -> segment.usage.computeCostPerFreedByte()))
+                .filter(segment -> segment.usage.estimateMovedBytes() <= limits.erasureBytes())
+                .map(segment -> new CleaningPolicy.Plan(List.of(segment), true, plan.foldsEagerly()))
+                .orElse(plan);
     }
 
     /** Returns whether the step waits for cleaning, or for the end of a snapshot that prevents cleaning. */

@@ -36,6 +36,7 @@ final class SpaceBudget {
      * @param shortfallBytes the garbage to free so that the next checkpoints leave the reserve alone, if positive
      * @param stepBytes see {@link #computeStepBytes}
      * @param unreservedStepBytes like {@code stepBytes}, of the space above the reserve
+     * @param erasureBytes what the cleaning of a segment may write only to erase it. It does not make the disk count as full
      * @param pinnedCheckpointNumber cleaning a segment of this checkpoint would free nothing yet; negative if there is none
      */
     record Limits(
@@ -43,6 +44,7 @@ final class SpaceBudget {
             long shortfallBytes,
             long stepBytes,
             long unreservedStepBytes,
+            long erasureBytes,
             int pinnedCheckpointNumber) {
         boolean isShortOfSpace() {
             return isDiskFull || shortfallBytes > 0;
@@ -74,6 +76,7 @@ final class SpaceBudget {
                 isShort ? Math.min(headroomBytes - unreservedBytes, computeReclaimableBytes()) : 0,
                 computeStepBytes(),
                 Math.max(getMinBudgetBytes(), unreservedBytes / SPARE_BYTES_PER_CHECKPOINT_BYTE),
+                countsAsFull ? computeSpareBytes() : Math.min(unreservedBytes, computeSpareBytes()),
                 isShort ? findPinnedCheckpointNumber() : -1);
     }
 

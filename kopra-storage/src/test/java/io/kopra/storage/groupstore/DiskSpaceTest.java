@@ -12,10 +12,14 @@ import io.kopra.storage.TestBatches;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who may use the free disk space, with memtables and segments of 1/128 of their real sizes. */
 class DiskSpaceTest {
@@ -114,6 +118,38 @@ class DiskSpaceTest {
 
         assertThat(fixture.store.isErasureComplete()).isTrue();
         assertThat(fixture.directory.getMinFreeBytes()).isGreaterThanOrEqualTo(thresholdBytes);
+    }
+
+    /** The store has 40 times the free space, and each step of the sweep leaves garbage in many segments. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void erasureOnAFullDiskWritesAFewTimesTheStore(boolean isRequested) throws IOException {
+        int segmentBytes = 32 << 10;
+        fixture = new StoreFixture(new GroupStoreSettings(segmentBytes, 1 << 20, 1 << 10, 6 << 10, segmentBytes));
+        appendRows(500, 32, 1_000);
+        ByteString deletedValue =
+                TestBatches.createValue(499 * 10_000 + 31, 1_000).substring(100, 140);
+        fixture.applyWrites(List.of(new StoreWrite.Delete(Table.ROWS, createKey(499, 31))));
+        fixture.store.writeCheckpoint();
+        assertThat(fixture.hasBytesOnDisk(deletedValue)).isTrue();
+        Set<String> oldFileNames = Set.copyOf(fixture.directory.listFiles());
+        long protectedBytes = 6L * segmentBytes;
+        limitDisk(2 * protectedBytes, new DiskReserve(protectedBytes, 3 * protectedBytes));
+        long maxWrittenBytes = fixture.directory.getWrittenBytes() + 4 * fixture.store.getFileBytes();
+
+        if (isRequested) {
+            fixture.store.startErasure();
+        } else {
+            fixture.runMaintenanceAfter(fixture.settings.erasurePeriod().multipliedBy(2), true);
+        }
+        for (int poll = 0; poll < 3_000 && !Collections.disjoint(fixture.directory.listFiles(), oldFileNames); poll++) {
+            fixture.runMaintenanceAfter(SECOND, true);
+        }
+
+        assertThat(fixture.directory.listFiles()).doesNotContainAnyElementsOf(oldFileNames);
+        assertThat(fixture.hasBytesOnDisk(deletedValue)).isFalse();
+        assertThat(fixture.directory.getWrittenBytes()).isLessThan(maxWrittenBytes);
+        assertThat(fixture.directory.getMinFreeBytes()).isGreaterThanOrEqualTo(protectedBytes);
     }
 
     @Test

@@ -89,6 +89,17 @@ final class PeerLink implements UnsentFrames.Link {
         return dialedConnection != null || acceptedConnection != null;
     }
 
+    /** Called on the event loop. A partly sent frame ends with its connection, and the next frame opens a new one. */
+    @Override
+    public void discardFrames() {
+        while (pollFrame() != null) {
+            counters.droppedFrames.increment();
+        }
+        if (writingBytes.get() > 0) {
+            submitTask(() -> closeConnection(acceptedConnection == null ? dialedConnection : acceptedConnection));
+        }
+    }
+
     /** Sends the queued frames, or starts to. Any thread may call this. */
     void flushFrames() {
         if (thread.inEventLoop()) {

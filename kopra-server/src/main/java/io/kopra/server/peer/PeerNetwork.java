@@ -210,7 +210,7 @@ public final class PeerNetwork implements Network {
         return reactor.isStopped();
     }
 
-    private PeerLink getLink(String address, Lane lane) {
+    PeerLink getLink(String address, Lane lane) {
         return links.computeIfAbsent(
                 new LinkId(address, lane), _ -> new PeerLink(address, lane, this, chooseThread(lane), counters));
     }

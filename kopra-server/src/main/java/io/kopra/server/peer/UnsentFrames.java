@@ -3,7 +3,10 @@ package io.kopra.server.peer;
 import io.kopra.core.environment.MemoryAccount;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -15,6 +18,9 @@ final class UnsentFrames {
         long countQueuedBytes();
 
         boolean isConnected();
+
+        /** Drops all unsent frames, also one that is partly sent. */
+        void discardFrames();
     }
 
     /** A link that has less is not counted, so a prompt one costs nothing here. */
@@ -29,6 +35,9 @@ final class UnsentFrames {
     private final LongSupplier monotonicClock;
     private final Map<Link, Long> backlogStartNanosByLink = new HashMap<>();
     private final Map<Link, Long> slowUntilNanosByLink = new HashMap<>();
+
+    /** The links whose backlog began with a frame in the last quarter, oldest first. */
+    private final Set<Link> lastQuarterLinks = new LinkedHashSet<>();
 
     UnsentFrames(MemoryAccount account, LongSupplier monotonicClock) {
         this.account = account;
@@ -47,11 +56,29 @@ final class UnsentFrames {
         updateAccount();
         boolean isPrompt =
                 queuedBytes < MIN_BACKLOG_BYTES && link.isConnected() && !slowUntilNanosByLink.containsKey(link);
-        if (account.getUsedBytes() >= account.getMaxBytes() / 4 * (isPrompt ? 4 : 3)) {
+        long sharedBytes = account.getMaxBytes() / 4 * 3;
+        if (isPrompt) {
+            reclaimLastQuarter();
+        }
+        if (account.getUsedBytes() >= (isPrompt ? account.getMaxBytes() : sharedBytes)) {
             return false;
+        }
+        if (isPrompt && account.getUsedBytes() >= sharedBytes) {
+            lastQuarterLinks.add(link);
         }
         backlogStartNanosByLink.putIfAbsent(link, monotonicClock.getAsLong());
         return true;
+    }
+
+    /** While the account is full, discards the frames of links that took the last quarter and then proved to be slow. */
+    private void reclaimLastQuarter() {
+        for (Link link : List.copyOf(lastQuarterLinks)) {
+            if (account.getUsedBytes() >= account.getMaxBytes() && slowUntilNanosByLink.containsKey(link)) {
+                link.discardFrames();
+                backlogStartNanosByLink.remove(link);
+                updateAccount();
+            }
+        }
     }
 
     /** Subtracts what the links' threads have sent or dropped. */
@@ -67,6 +94,7 @@ final class UnsentFrames {
         });
         slowUntilNanosByLink.values().removeIf(endNanos -> nowNanos - endNanos >= 0);
         backlogStartNanosByLink.keySet().removeIf(link -> link.countQueuedBytes() < MIN_BACKLOG_BYTES);
+        lastQuarterLinks.retainAll(backlogStartNanosByLink.keySet());
         account.setUsedBytes(backlogStartNanosByLink.keySet().stream()
                 .mapToLong(Link::countQueuedBytes)
                 .sum());

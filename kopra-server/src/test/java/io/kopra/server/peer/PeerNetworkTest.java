@@ -215,6 +215,25 @@ class PeerNetworkTest {
     }
 
     @Test
+    void discardsThePartlySentFrameOfABlockedLinkAndReconnects() throws Exception {
+        sendFrame(Lane.BULK, createFrame(1).build());
+        takeNext(receiver.frames);
+        CountDownLatch released = receiver.blockLoop();
+        sendFrame(Lane.BULK, createPaddedFrame(Network.MAX_FRAME_BYTES - 100));
+        sendFrame(Lane.BULK, createFrame(2).build());
+        waitUntil("the large frame is being sent", () -> getTotal(sender, "sent_frames") == 2);
+
+        sender.reactor.submitEvent(
+                Priority.LIVE,
+                () -> sender.network.getLink(PEER_ADDRESS, Lane.BULK).discardFrames());
+        waitUntil("the connection has ended", () -> getTotal(sender, "failed_peer_connections") == 1);
+        released.countDown();
+        sendFrame(Lane.BULK, createFrame(3).build());
+
+        assertThat(takeNext(receiver.frames).getSyncedSequence()).isEqualTo(3);
+    }
+
+    @Test
     void reconnectsAfterThePeerRestarts() throws Exception {
         sendFrame(Lane.CONTROL, createFrame(1).build());
         takeNext(receiver.frames);

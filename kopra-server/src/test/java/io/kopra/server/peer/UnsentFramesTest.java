@@ -25,6 +25,11 @@ class UnsentFramesTest {
         public boolean isConnected() {
             return true;
         }
+
+        @Override
+        public void discardFrames() {
+            queuedBytes = 0;
+        }
     }
 
     private final MemoryPool pool = new MemoryPool(Capacity.computeForHeap(512 << 20));
@@ -62,7 +67,6 @@ class UnsentFramesTest {
     }
 
     @Test
-    @KnownBug(name = "slow_links_fill_frame_budget", failure = "the admission of the prompt link's frame")
     void linksThatHaveJustBecomeSlowLeaveTheLastQuarterToAPromptOne() {
         slowLinks.forEach(this::tryQueueFrame);
         nowNanos += Duration.ofSeconds(5).toNanos();
@@ -70,6 +74,16 @@ class UnsentFramesTest {
         assertThat(tryQueueFrame(new TestLink()))
                 .as("the admission of the prompt link's frame")
                 .isTrue();
+        assertThat(slowLinks).filteredOn(link -> link.queuedBytes == 0).containsExactly(slowLinks.get(6));
+    }
+
+    @Test
+    void discardsNoFrameOfALinkThatMayStillBePrompt() {
+        slowLinks.forEach(this::tryQueueFrame);
+        nowNanos += Duration.ofSeconds(1).toNanos();
+
+        assertThat(tryQueueFrame(new TestLink())).isFalse();
+        assertThat(slowLinks).allMatch(link -> link.queuedBytes > 0);
     }
 
     @Test

@@ -25,7 +25,11 @@ The first version counted those shards against their holder's limit of 110% of i
 A tester found that a drain still waited for a target that counts as full but has bytes above its reserve (`move_waits_for_target_that_counts_as_full`). Such a target now has no space;
 `MapPlannerTest.shardsWhoseTargetCountsAsFullMoveToAnotherMember` shows it.
 
-**What remains.** The first copy of such a shard still fills the disk. So does one more each hour, and after a change of the controller.
+**The copy stops before the disk is full.** A learner notes its free space when a copy starts. When less than an eighth of that, or 1 GiB, is left, it reports itself as full to the controller alone, which cancels the move as before.
+On real processes, a shard of 2 GB moved to a node with 1.7 GB above its reserve. Its disk counted as full before. Now 137 MiB stayed free above the reserve.
+The cost is that a shard which would leave less than that margin does not move there.
+
+**What remains.** The copy of such a shard is repeated in vain each hour, and after a change of the controller. It still fills a disk whose margin is less than a second or two of copying, and so does the backfill of a dead member's shard.
 
 **Tests.** `FullDiskScenarioTest.moveThatHasFilledItsTargetWaitsForMoreSpace`, whose control is `moveIsRepeatedIfAnotherProgramHasFilledItsTarget`, and `MapPlannerTest.shardsWhoseTargetHasNoSpaceMoveToAnotherMember`.
-The first replaces a scenario whose members reported no sizes.
+`moveIsCancelledBeforeItFillsItsTarget` covers the margin. The first replaces a scenario whose members reported no sizes.

@@ -180,6 +180,25 @@ class FullDiskScenarioTest {
     }
 
     @Test
+    void moveIsCancelledBeforeItFillsItsTarget() {
+        Hardware target = startStalledMove();
+        target.storedBytes = 870;
+        target.freeBytes = 130;
+        script.runFor(5 * LEASE_NANOS);
+        assertThat(hasTargetCopy()).isTrue();
+
+        target.storedBytes = 900;
+        target.freeBytes = 100;
+        script.runUntil(() -> !hasTargetCopy());
+
+        target.storedBytes = 0;
+        target.freeBytes = 1_000;
+        assertThat(script.cluster.getScheduler().runUntil(this::hasTargetCopy, 30 * LEASE_NANOS))
+                .as("whether the move has started again")
+                .isFalse();
+    }
+
+    @Test
     void moveIsRepeatedIfAnotherProgramHasFilledItsTarget() {
         assertThat(restartsMoveAfterFullDisk(/* storedBytes= */ 10)).isTrue();
     }
@@ -197,8 +216,8 @@ class FullDiskScenarioTest {
                 .isFalse();
     }
 
-    /** The new node has 1,000 free bytes, and its disk becomes full when it has {@code storedBytes} of the group's shard. */
-    private boolean restartsMoveAfterFullDisk(long storedBytes) {
+    /** Returns the hardware of a new node with 1,000 free bytes, whose copy of the group's shard never gets the rows. */
+    private Hardware startStalledMove() {
         script.commitWrite(A);
         MoveScript moves = new MoveScript(script);
         Runnable _ = script.dropCopyMessages(
@@ -207,7 +226,12 @@ class FullDiskScenarioTest {
         target.freeBytes = 1_000;
         script.runUntil(this::hasTargetCopy);
         script.runFor(LEASE_NANOS);
+        return target;
+    }
 
+    /** The new node's disk becomes full when it has {@code storedBytes} of the group's shard. */
+    private boolean restartsMoveAfterFullDisk(long storedBytes) {
+        Hardware target = startStalledMove();
         target.storedBytes = storedBytes;
         Runnable freeSpace = target.fullDisk.addHold();
         script.runUntil(() -> !hasTargetCopy());

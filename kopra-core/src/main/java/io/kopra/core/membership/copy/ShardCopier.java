@@ -87,6 +87,10 @@ public final class ShardCopier {
 
     /** Adds the steps of moves and rebuilds that this node has completed. */
     public void fillReport(MemberReport.Builder report) {
+        if (learners.values().stream().anyMatch(ShardLearner::lacksDiskSpace)) {
+            // The controller cancels the moves, before a full disk costs this node's other shards their votes.
+            report.setIsDiskFull(true);
+        }
         report.putAllCopiedJoinEpochs(copiedJoinEpochs)
                 .addAllLearnedShards(
                         Maps.filterValues(learners, ShardLearner::isReady).keySet());

@@ -17,9 +17,15 @@ final class ShardLearner implements CommitFollower.Listener {
     /** A pass that an outage has prolonged must not delay the next one for ten times that outage. */
     private static final int MAX_PASS_INTERVAL_LEASES = 15;
 
+    /** A copy leaves this part of the free space at its start, up to {@link #MAX_MARGIN_BYTES}, for the WAL and the memtables. */
+    private static final int FREE_BYTES_PER_MARGIN_BYTE = 8;
+
+    private static final long MAX_MARGIN_BYTES = 1L << 30;
+
     private final CopyContext context;
     private final int shard;
     private final long shardGeneration;
+    private final long marginBytes;
     private final BooleanSupplier isPullingLogs;
     private final CommitFollower follower;
     private final ListingCursors cursors = new ListingCursors();
@@ -38,7 +44,17 @@ final class ShardLearner implements CommitFollower.Listener {
         this.context = context;
         this.shard = shard;
         shardGeneration = ShardRecords.getGeneration(context.getRecord(shard));
+        marginBytes = Math.min(MAX_MARGIN_BYTES, getFreeBytes() / FREE_BYTES_PER_MARGIN_BYTE);
         follower = new CommitFollower(context, shard, this);
+    }
+
+    /** Returns whether the unfinished copy is about to fill the disk. */
+    boolean lacksDiskSpace() {
+        return !isReady() && getFreeBytes() < marginBytes;
+    }
+
+    private long getFreeBytes() {
+        return context.runtime().environment().storage().getFreeBytes();
     }
 
     boolean hasCurrentGeneration() {

@@ -19,9 +19,10 @@ import io.kopra.core.replica.ShardTerms;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.Compression;
-import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -62,6 +63,9 @@ public final class LogStream {
     /** A pass omits each shard's last seconds. After so many groups, a second pass is cheaper than single repairs of those. */
     private static final int MIN_GROUPS_FOR_SECOND_PASS = 4_096;
 
+    /** The repair of one group costs about as much as the comparison of so many. */
+    private static final int COMPARISONS_PER_REPAIR = 16;
+
     /** The group in which the last page ended, and how many entries it had left after its first page. */
     static final class GroupLag {
         private String groupId = "";
@@ -89,7 +93,7 @@ public final class LogStream {
 
     /** The progress through one slice, which has one page in flight at a time. */
     private static final class Transfer {
-        final ShardSlice slice;
+        ShardSlice slice;
 
         /** Null once the slice has caught up. */
         @Nullable
@@ -113,6 +117,9 @@ public final class LogStream {
         }
     }
 
+    private static final Comparator<Transfer> SHARD_ORDER =
+            Comparator.comparingInt(transfer -> transfer.slice.firstShard());
+
     private final NodeRuntime runtime;
     private final Topology topology;
     private final ShardTerms terms;
@@ -124,11 +131,13 @@ public final class LogStream {
     private final int maxPageBytes;
 
     /** In shard order, from the first unfinished one. */
-    private final ArrayDeque<Transfer> transfers = new ArrayDeque<>();
+    private final Queue<Transfer> transfers = new PriorityQueue<>(SHARD_ORDER);
 
     /** The transfers that wait for the pacer. */
-    private final Queue<Transfer> waitingTransfers =
-            new PriorityQueue<>(Comparator.comparingInt(transfer -> transfer.slice.firstShard()));
+    private final Queue<Transfer> waitingTransfers = new PriorityQueue<>(SHARD_ORDER);
+
+    /** The last tick in which each peer was neither suspected nor on standby. */
+    private final Map<Peer, Long> caughtUpNanosByPeer = new HashMap<>();
 
     /** False while this node's work index has never had a group with retained entries. */
     private boolean mayRetainEntries;
@@ -137,6 +146,10 @@ public final class LogStream {
     private long startNanos;
     private long lastStepNanos;
     private long caughtUpNanos;
+
+    /** The length of the longest outage whose entries the current pass has to read. */
+    private long outageNanos;
+
     private long nextActivationNanos;
     private double loadPressure;
     private boolean isBehindSchedule;
@@ -201,12 +214,23 @@ public final class LogStream {
         if (standby.getShardCount() == 0) {
             caughtUpNanos = runtime.getNowNanos();
         }
+        trackPeerOutages();
         load.sampleInboundLag();
         loadPressure = load.computePressure();
         if (load.needsStandby()) {
             standby.startStandby();
         }
         isBehindSchedule = standby.getShardCount() > 0 && computeFinishedFraction() < computeDueFraction();
+    }
+
+    private void trackPeerOutages() {
+        caughtUpNanosByPeer.keySet().retainAll(topology.getPeers());
+        for (Peer peer : topology.getPeers()) {
+            if (!caughtUpNanosByPeer.containsKey(peer)
+                    || (!peer.isSuspected() && peer.getLastHeartbeat().getStandbyShardCount() == 0)) {
+                caughtUpNanosByPeer.put(peer, runtime.getNowNanos());
+            }
+        }
     }
 
     private double computeFinishedFraction() {
@@ -305,6 +329,7 @@ public final class LogStream {
                 || shardMapVersion != topology.getShardMap().getVersion()) {
             nextShard = getFirstLaggingShard();
             if (standbyStartCount != standby.getStartCount()) {
+                outageNanos = Math.max(isInPass() ? outageNanos : 0, runtime.getNowNanos() - caughtUpNanos);
                 // An unfinished stream keeps its schedule, or each interruption would bring another slow start.
                 long elapsedNanos = caughtUpNanos < startNanos ? lastStepNanos - startNanos : 0;
                 nextShard = 0;
@@ -335,17 +360,38 @@ public final class LogStream {
                         && voters.equals(topology.findVotersIfVoting(nextShard))) {
                     nextShard++;
                 }
-                transfers.add(new Transfer(new ShardSlice(firstShard, nextShard, voters), transferCount++));
-                return waitingTransfers.add(transfers.getLast());
+                addTransfer(new ShardSlice(firstShard, nextShard, voters));
+                return true;
             }
         }
         return false;
     }
 
+    private void addTransfer(ShardSlice slice) {
+        Transfer transfer = new Transfer(slice, transferCount++);
+        transfers.add(transfer);
+        waitingTransfers.add(transfer);
+    }
+
+    /**
+     * Gives the second half of the shards from {@code cursor} on to a new transfer. A slice can have grown to thousands of shards
+     * over those that had nothing to read, and would read them one page at a time.
+     */
+    private void splitTransfer(Transfer transfer, LogCursor cursor) {
+        ShardSlice slice = transfer.slice;
+        int firstShard = Math.max(slice.firstShard(), StoreKeys.parseShard(cursor.getGroupKey()));
+        int endShard = firstShard + Math.ceilDiv(slice.endShard() - firstShard, 2);
+        // The slice stays within its former shards, so its order in the queue does not change.
+        transfer.slice = new ShardSlice(firstShard, endShard, slice.voters());
+        if (endShard < slice.endShard()) {
+            addTransfer(new ShardSlice(endShard, slice.endShard(), slice.voters()));
+        }
+    }
+
     private void requestPage(Transfer transfer) {
         List<Peer> sources = listSources(transfer.slice);
         LogCursor cursor = transfer.cursor;
-        if (cursor == null || sources.isEmpty()) {
+        if (cursor == null || sources.isEmpty() || isCheaperToRepairSingly(transfer.slice)) {
             transfer.cursor = null;
             return;
         }
@@ -366,6 +412,24 @@ public final class LogStream {
         } else {
             sendQuery(transfer, source, query, estimatedCost);
         }
+    }
+
+    /**
+     * Returns whether this node's outage was short, and another voter has lagged in the slice for far longer. The stream would then
+     * compare every group that the other voter has missed, and do so again after each stall.
+     */
+    private boolean isCheaperToRepairSingly(ShardSlice slice) {
+        if (outageNanos >= MIN_LONG_OUTAGE_LEASES * runtime.intervals().leaseNanos()) {
+            return false;
+        }
+        long nowNanos = runtime.getNowNanos();
+        int laterShardCount = topology.getShardMap().getShardsCount() - slice.endShard();
+        int laggingSites = slice.voters()
+                .selectSites(
+                        peer -> (peer.isSuspected() || peer.getLastHeartbeat().getStandbyShardCount() > laterShardCount)
+                                && nowNanos - caughtUpNanosByPeer.getOrDefault(peer, nowNanos)
+                                        > COMPARISONS_PER_REPAIR * outageNanos);
+        return SiteSets.remove(laggingSites, topology.getSite()) != 0;
     }
 
     /** Returns whether the sources may retain entries for another site, which this node then has and retains too. */
@@ -463,6 +527,9 @@ public final class LogStream {
     private void finishPage(Transfer transfer, @Nullable LogCursor nextCursor) {
         inFlightCount--;
         transfer.hasPage = false;
+        if (transfer.cursor != null && nextCursor != null) {
+            splitTransfer(transfer, nextCursor);
+        }
         moveCursor(transfer, nextCursor);
     }
 

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.Mutations;
+import io.kopra.api.Shards;
 import io.kopra.api.TimerChanges;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.ErrorCode;
@@ -360,6 +361,62 @@ class OutageProgressScenarioTest {
         assertThat(receivedBytes.get())
                 .as("the bytes that the restarted node receives")
                 .isLessThan(writeCount * valueBytes / 2);
+    }
+
+    /** An interrupted stream meets the same shards: it starts again at the first, and has finished the early ones. */
+    @Test
+    void streamReadsSeveralPagesAtOnceAfterManyShardsWithoutEntries() {
+        int shardCount = 128;
+        ScriptedCluster script = ScriptedCluster.startWithDefaultRoundTrips(List.of(1, 1, 1, 1, 1), shardCount);
+        List<String> groupIds = ScriptedCluster.listGroupIds(2_000).stream()
+                .filter(groupId -> Shards.computeShard(groupId, shardCount) / 16 == 6)
+                .limit(100)
+                .toList();
+        script.createGroups(groupIds);
+        Runnable heal = script.isolateSites(C);
+        script.runFor(2 * LEASE_NANOS);
+        for (int round = 0; round < 2; round++) {
+            script.awaitSuccesses(groupIds.stream()
+                    .map(groupId -> script.execute(A, script.createWrite(groupId, createPut(script, 4_000))))
+                    .toList());
+        }
+        script.runFor(2 * LEASE_NANOS);
+
+        heal.run();
+        script.runUntil(() -> script.getCounter(C, "streamed_groups") > 0);
+        long startNanos = script.getNowNanos();
+        script.runUntil(() -> script.getMachine(C).getStatus().getStandbyShardCount() == 0);
+
+        assertThat(script.getCounter(C, "streamed_groups")).isEqualTo(groupIds.size());
+        assertThat(script.getNowNanos() - startNanos)
+                .as("the duration of the stream")
+                .isLessThan(LEASE_NANOS);
+    }
+
+    @Test
+    void shortStallComparesNoGroupThatALongAbsentSiteHasMissed() {
+        ScriptedCluster script = ScriptedCluster.startWithGroup();
+        script.getMachine(B).killProcess();
+        script.runFor(3 * LEASE_NANOS);
+        script.commitWrite(A);
+        script.runFor(40 * LEASE_NANOS);
+        AtomicLong queryCount = new AtomicLong();
+        script.addRule(transmission -> queryCount.addAndGet(transmission.getFrame().getNodeMessagesList().stream()
+                .filter(message -> message.getCatchUp().hasPageQuery())
+                .count()));
+
+        Runnable resume = script.getHardware(C).pause.addHold();
+        script.runFor(LEASE_NANOS / 2);
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS / 2);
+        resume.run();
+        script.runUntil(() -> script.getMachine(C).getStatus().getStandbyShardCount() > 0);
+        script.runFor(5 * LEASE_NANOS);
+
+        assertThat(queryCount).as("the page queries").hasValue(0);
+        assertThat(script.getMachine(C).getStatus().getStandbyShardCount()).isZero();
+        assertThat(script.describeReplica(GROUP_ID, C).getCommitPosition())
+                .isEqualTo(script.describeReplica(GROUP_ID, A).getCommitPosition());
     }
 
     @Test

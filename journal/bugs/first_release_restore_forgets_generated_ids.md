@@ -20,5 +20,7 @@ The restore of a later backup of that group takes the time as its floor. Otherwi
 
 **Cost.** One field in the state of such a group. The restore of that later backup still deletes the records from before the time.
 
-**Tests.** In `RestoredTransactionsTest`, `keepsTheCancellationOfAGeneratedIdAfterABackupWithoutIds` and `backupWithIdsDecidesGeneratedIdsAfterABackupWithoutIds` fail without the fix.
+**Tests.** In `RestoredTransactionsTest`, `backupWithIdsDecidesGeneratedIdsAfterABackupWithoutIds` fails without the fix.
 `decidesNoResendWronglyIfSomeBackupsLackIds` checks random sequences of restores. On real processes, with a file that 0.1.0 wrote, both answers were wrong before the fix and are right after it.
+
+**Later,** the first of the two answers became unknown again, because it [can be wrong](first_release_restore_after_rollback_keeps_refusal.md).

@@ -54,7 +54,7 @@ final class RestoredTransactions {
         if (isPlaceholder(id, record)) {
             return restore.getClusterRestoreStartPosition() == 0 ? record : null;
         }
-        boolean isValidRefusal = record.hasError() && (id.isNamed() || !restore.getMayContainRefusedIds());
+        boolean isValidRefusal = record.hasError() && (id.isNamed() || restore.getHasGeneratedIds());
         if (record.getPosition() >= restore.getPosition() || isValidRefusal || policy == UndoPolicy.UNDO_POLICY_KEEP) {
             return record;
         }
@@ -234,7 +234,7 @@ final class RestoredTransactions {
         LastRestore.Builder restore = state.getLastRestoreBuilder()
                 .setPosition(entry.getPosition())
                 .setHasGeneratedIds(lastChunk.hasStoredState())
-                .setMayContainRefusedIds(!lastChunk.hasStoredState() && lastChunk.getIsFromOtherGroup());
+                .setMayContainRefusedIds(!lastChunk.hasStoredState());
         if (entry.storesVersion3Fields()) {
             boolean mayFollowDeletion = !lastChunk.hasStoredState() || ErasureSteps.findDeletionBound(backupState) != 0;
             restore.setDeletionBound(mayFollowDeletion ? entry.createSequence(0).getPosition() + 1 : 0);

@@ -25,7 +25,6 @@ import io.kopra.api.proto.Row;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.TransactionRecord;
-import io.kopra.junit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -229,18 +228,6 @@ class RestoredTransactionsTest {
     }
 
     @Test
-    void keepsTheCancellationOfAGeneratedIdAfterABackupWithoutIds() {
-        Call put = createCall(createPut("key", "1").setIsResend(true));
-        Call.Builder cancellation = put.toBuilder();
-        cancellation.getRequestBuilder().getCommitBuilder().setBasePosition(Long.MAX_VALUE);
-        group.submitCall(cancellation.build());
-
-        restoreLater(group, group.createBackup().clearStoredState().clearTransactionRows());
-
-        assertThat(submitForCode(group, put)).isEqualTo(ErrorCode.STALE_POSITION);
-    }
-
-    @Test
     void leavesACancelledIdUnknownAfterAnotherGroupsBackupWithoutIds() {
         Call put = createCall(createPut("key", "1").setIsResend(true));
         Call namedPut = createNamedCall("order", createPut("order", "1"));
@@ -253,7 +240,7 @@ class RestoredTransactionsTest {
         assertThat(submitForCode(group, put)).isEqualTo(ErrorCode.TRANSACTION_ID_TOO_OLD);
         assertThat(submitForCode(group, namedPut)).isEqualTo(ErrorCode.STALE_POSITION);
 
-        restoreLater(group, ownBackup.clearStoredState().clearTransactionRows());
+        restoreLater(group, ownBackup);
 
         assertThat(submitForCode(group, put)).isEqualTo(ErrorCode.STALE_POSITION);
     }
@@ -270,7 +257,6 @@ class RestoredTransactionsTest {
 
     /** The backup is the group's own, from before a rollback of all disks to the empty group. */
     @Test
-    @KnownBug(name = "first_release_restore_after_rollback_keeps_refusal", failure = "the code of the restored write")
     void leavesACancelledIdUnknownAfterABackupWithoutIdsFromBeforeARollback() {
         Call put = createCall(createPut("key", "1").setIsResend(true));
         RestoreChunk.Builder backup = createBackupWithoutIds(put);
@@ -281,6 +267,18 @@ class RestoredTransactionsTest {
         assertThat(submitForCode(group, put))
                 .as("the code of the restored write")
                 .isEqualTo(ErrorCode.TRANSACTION_ID_TOO_OLD);
+    }
+
+    @Test
+    void leavesACancelledIdUnknownAfterAnEarlierReleaseRestoredABackupWithoutIds() {
+        Call put = createCall(createPut("key", "1").setIsResend(true));
+        cancelCall(put);
+        restoreLater(group, createBackupWithoutIds(put));
+        GroupState.Builder earlierState = group.state.toBuilder();
+        earlierState.getLastRestoreBuilder().clearMayContainRefusedIds();
+        group.state = earlierState.build();
+
+        assertThat(submitForCode(group, put)).isEqualTo(ErrorCode.TRANSACTION_ID_TOO_OLD);
     }
 
     private void cancelCall(Call call) {

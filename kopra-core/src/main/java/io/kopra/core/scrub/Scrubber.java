@@ -5,6 +5,7 @@ import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Messenger;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.FindingTransfer;
@@ -83,6 +84,9 @@ public final class Scrubber {
         }
     }
 
+    /** {@code minMillis} is the lowest {@link UploadClock} time among the sites that have answered. */
+    private record ClockQuery(int awaitedSites, long minMillis, long deadlineNanos) {}
+
     private final NodeRuntime runtime;
     private final Topology topology;
     private final LocalVoter localVoter;
@@ -97,6 +101,8 @@ public final class Scrubber {
     private final UploadCollector uploadCollector;
     private final ActiveGroups<Comparison> comparisons = new ActiveGroups<>();
     private final ScrubRecords records;
+    private final UploadClock uploadClock;
+    private final Map<String, ClockQuery> clockQueriesByGroupId = new HashMap<>();
     private final FindingTransfers transfers;
 
     /** After a fork, two sites may each lead a group and reject the other's rows. The one with the lower index wins. */
@@ -126,6 +132,8 @@ public final class Scrubber {
         this.replicas = replicas;
         this.uploadCollector = uploadCollector;
         records = new ScrubRecords(runtime, batches);
+        uploadClock = new UploadClock(
+                runtime.environment().clock(), records.getRecord().getWallSampleMillisList());
         schedule = new ScrubSchedule(runtime, topology, replicas);
         rechecks = new RecheckSchedule(runtime);
         skippedGroups = new SkippedGroups(runtime, records);
@@ -178,6 +186,8 @@ public final class Scrubber {
         transfers.sendDueTransfers();
         keptUntilNanosByGroupId.values().removeIf(untilNanos -> untilNanos <= runtime.getNowNanos());
         responder.expireQueries();
+        updateUploadClock();
+        clockQueriesByGroupId.values().removeIf(query -> query.deadlineNanos() <= runtime.getNowNanos());
         comparisons.visitStates((replica, comparison) -> {
             if (runtime.getNowNanos() >= comparison.deadlineNanos || localVoter.findVoters(replica) == null) {
                 finishComparison(replica, comparison);
@@ -197,27 +207,55 @@ public final class Scrubber {
         }
     }
 
+    private void updateUploadClock() {
+        if ((uploadClock.updateSamples() || records.getRecord().getWallSampleMillisCount() == 0)
+                && runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)) {
+            records.saveRecord(records.getRecord().toBuilder()
+                    .clearWallSampleMillis()
+                    .addAllWallSampleMillis(uploadClock.getSampleMillis()));
+        }
+    }
+
     private @Nullable String pollRegularGroupId() {
         String groupId = skippedGroups.pollGroupId();
         return groupId == null ? schedule.pollGroupId() : groupId;
     }
 
-    /** Ends the visit. If an upload has expired by this node's clock, another site's answer starts the deletions. */
+    /** Ends the visit. If an upload has expired by this node's clock, the other sites' answers start the deletions. */
     private void startUploadCollection(Replica replica) {
-        if (topology.getSiteCount() == 1) {
-            uploadCollector.collectUploads(replica, uploadCollector.computeUnsteppedMillis(), () -> activeVisitCount--);
+        int otherSites = SiteSets.remove(topology.getStorageSites(), topology.getSite());
+        long expiryMillis = uploadClock.computeMillis();
+        if (otherSites == 0) {
+            uploadCollector.collectUploads(replica, expiryMillis, () -> activeVisitCount--);
             return;
         }
         String groupId = replica.getGroupId();
-        uploadCollector.findExpiredUpload(replica, Long.MAX_VALUE, uploadId -> {
+        uploadCollector.findExpiredUpload(replica, expiryMillis, uploadId -> {
             activeVisitCount--;
             if (uploadId != null) {
                 replicas.withReplica(groupId, current -> {
-                    int sites = SiteSets.remove(Placements.getRowSites(current.getPlacement()), topology.getSite());
-                    sendMessage(current, sites, ScrubMessage.newBuilder().setWallClockQuery(true));
+                    clockQueriesByGroupId.put(
+                            groupId, new ClockQuery(otherSites, expiryMillis, computeDeadlineNanos()));
+                    sendMessage(current, otherSites, ScrubMessage.newBuilder().setWallClockQuery(true));
                 });
             }
         });
+    }
+
+    private void handleClockAnswer(Replica replica, int site, long siteMillis) {
+        ClockQuery query = clockQueriesByGroupId.remove(replica.getGroupId());
+        if (query == null) {
+            return;
+        }
+        int awaitedSites = SiteSets.remove(query.awaitedSites(), site);
+        long minMillis = Math.min(query.minMillis(), siteMillis);
+        if (awaitedSites == 0) {
+            activeVisitCount++;
+            uploadCollector.collectUploads(replica, minMillis, () -> activeVisitCount--);
+        } else {
+            clockQueriesByGroupId.put(
+                    replica.getGroupId(), new ClockQuery(awaitedSites, minMillis, query.deadlineNanos()));
+        }
     }
 
     private void trackRebuilds() {
@@ -361,12 +399,8 @@ public final class Scrubber {
                 sendMessage(
                         replica,
                         SiteSets.of(site),
-                        ScrubMessage.newBuilder()
-                                .setWallMillis(runtime.environment().clock().getWallMillis()));
-            case WALL_MILLIS -> {
-                activeVisitCount++;
-                uploadCollector.collectUploads(replica, message.getWallMillis(), () -> activeVisitCount--);
-            }
+                        ScrubMessage.newBuilder().setWallMillis(uploadClock.computeMillis()));
+            case WALL_MILLIS -> handleClockAnswer(replica, site, message.getWallMillis());
             case KIND_NOT_SET -> {}
         }
     }

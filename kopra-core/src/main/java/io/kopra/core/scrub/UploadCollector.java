@@ -14,14 +14,13 @@ import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.RowSpace;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the expired uploads of each group that the scrubber visits (journal/streamed-values.md). An upload must have
- * expired by two clocks: the home's wall clock, and that of another site or, with one site, the monotonic clock.
+ * expired by the {@link UploadClock} of every storage site, since any of them may have dated it.
  */
 public final class UploadCollector {
     private final NodeRuntime runtime;
@@ -29,8 +28,6 @@ public final class UploadCollector {
     private final ReplicaCache replicas;
     private final ValueIndexer valueIndexer;
     private final BiConsumer<Call, Consumer<Response>> callSubmitter;
-    private final long startWallMillis;
-    private final long startNanos;
 
     public UploadCollector(
             NodeRuntime runtime,
@@ -43,13 +40,6 @@ public final class UploadCollector {
         this.replicas = replicas;
         this.valueIndexer = valueIndexer;
         this.callSubmitter = callSubmitter;
-        startWallMillis = runtime.environment().clock().getWallMillis();
-        startNanos = runtime.getNowNanos();
-    }
-
-    /** Returns what the wall clock would show if it had not been stepped since the node started. */
-    long computeUnsteppedMillis() {
-        return startWallMillis + TimeUnit.NANOSECONDS.toMillis(runtime.getNowNanos() - startNanos);
     }
 
     /**

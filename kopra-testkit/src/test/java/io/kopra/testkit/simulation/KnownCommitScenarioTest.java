@@ -94,7 +94,6 @@ class KnownCommitScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "fast_clock_deletes_running_upload", failure = "the rows of the upload")
     void onlyNodeThatStartsWithAFastWallClockKeepsAnUploadInProgress() {
         Duration scrubInterval = Duration.ofSeconds(10);
         ScriptedCluster script = new ScriptedCluster(

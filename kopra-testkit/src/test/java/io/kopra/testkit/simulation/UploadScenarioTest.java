@@ -34,6 +34,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UploadScenarioTest {
     /** Of a group that was backed up before its sweep. Without a phase, it would be of release 0.5.0, and retain its chunks. */
@@ -72,6 +74,18 @@ class UploadScenarioTest {
         TransactionId uploadId = startUpload(SimulatedClock.START_WALL_MILLIS);
 
         script.getHardware(A).clock.stepWallClock(2 * StreamedValue.UPLOAD_TIMEOUT.toMillis());
+        script.runFor(3 * SCRUB_INTERVAL.toNanos());
+
+        assertThat(listKeys()).containsExactly(StreamedValue.createMarkerKey(uploadId), createChunkKey(uploadId));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {ScriptedCluster.B, ScriptedCluster.C})
+    void keepsAnUploadThatIsDatedByASiteWhoseClockIsBehindAllOthers(int site) {
+        long offsetMillis = -2 * StreamedValue.UPLOAD_TIMEOUT.toMillis();
+        script.getHardware(site).clock.stepWallClock(offsetMillis);
+        TransactionId uploadId = startUpload(SimulatedClock.START_WALL_MILLIS + offsetMillis);
+
         script.runFor(3 * SCRUB_INTERVAL.toNanos());
 
         assertThat(listKeys()).containsExactly(StreamedValue.createMarkerKey(uploadId), createChunkKey(uploadId));

@@ -23,7 +23,7 @@ deleted eventually, and deleting them needs a clock, which may step by a year on
 | The lower of the leader's clock and the id's time, minus the window | Survives a step on either side. It fails when both step, which is what happens to a client on the same host as a node. With this rule put into the code, the "both a year ahead" case of `TransactionIdsTest` fails and the other five pass |
 | The same value, but applied one rise later (chosen) | A step moves only the pending value. If the clocks return within a quarter of a window, the pending value is lowered again and nothing expires early. It costs one more field in each entry |
 
-If both clocks stay wrong for longer than that, the floor does move a year ahead. The group still accepts writes:
+The value is also bounded by [a majority's time](bugs/k27_two_fast_clocks_raise_id_floor.md). If all these clocks stay wrong for longer than that, the floor does move a year ahead. The group still accepts writes:
 `TRANSACTION_ID_TOO_OLD` names a time that it accepts, and the client makes a new id for a first copy. Id rows then
 accumulate until real time reaches the floor.
 

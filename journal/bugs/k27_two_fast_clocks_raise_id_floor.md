@@ -6,8 +6,15 @@
 correct time was then refused as too old, so the floor had moved. `kopra put` dated its id as the refusal told it, and committed, and so did 2,000 more writes with later ids.
 That their id rows stay is known from the code; no command counts those rows.
 
-**Verdict: a limit.** It needs two clocks that are wrong together, for longer than a quarter of the window. No write fails or runs twice. The effect is one small row for each write
-of such a group, until real time reaches the floor.
+**Fix for three or five sites.** The floor rises only to a time that the clocks of a majority have shown, minus the window. The leader takes it from the replies to its probes, as timers do.
+On three real sites, with one of them and the client a year ahead, an id with the correct time was then refused before the fix, and commits after it. A control group still expired its ids.
 
-**Not built.** The floor cannot go back, since the records below it are gone. The group could store how far its floor is ahead of the clock, and expire ids by that shifted time. But a
-leader whose clock is behind would store the same shift, and one client with a fast clock could then raise the floor. That trades protection from one wrong clock for space after two.
+**Cost.** The floor does not rise while no majority has answered a probe within a lease.
+
+**No fix is possible with one site,** or a majority of wrong clocks. Take a machine that was off for a year, and one whose clock is a year ahead at its start. Disk and requests are equal, and the first must expire its ids, or they would grow without limit.
+So the floor rises in both. It cannot go back, since a resend of a deleted id would run twice. Each later id is then dated at the floor or above, and the same clock readings occur when a correct clock has been set back, so those ids must stay.
+No write fails or runs twice. The effect is one small row for each write of such a group, until real time reaches the floor.
+
+**Rejected,** by reasoning. The group could store how far its floor is ahead of the clock, and expire ids by that shifted time. But a leader whose clock is behind would store the same shift, and one client with a fast clock could then raise the floor.
+
+**Tests.** In `KnownTransactionBugsTest`, `idsExpireAfterTheClocksOfAClientAndALeaderWereAYearAheadOfTheMajority`, and the expected failure `idsExpireAfterTheClocksOfAClientAndTheOnlySiteWereAYearAhead`.

@@ -71,6 +71,7 @@ public final class ClusterClocks {
 
     /** Lets measurements start from this moment. Called with each heartbeat. */
     public void sendProbes() {
+        wallClocks.updateLastConfirmedMillis();
         nextProbeNanos = runtime.getNowNanos() + runtime.intervals().getLingerNanos();
         ClockProbe.Builder probe =
                 ClockProbe.newBuilder().setSentNanos(getLeaseNanos()).setIncarnation(incarnation);

@@ -21,6 +21,7 @@ public final class WallClocks {
     private final Topology topology;
     private final long maxSampleAgeNanos;
     private final Map<Integer, Sample> samplesByMemberId = new HashMap<>();
+    private long lastConfirmedMillis = UNKNOWN_MILLIS;
 
     WallClocks(NodeRuntime runtime, Topology topology) {
         this.clock = runtime.environment().clock();
@@ -45,6 +46,15 @@ public final class WallClocks {
     /** Returns a time that the clocks of a majority have shown. No sample is extrapolated, so no clock's rate matters. */
     public long computeConfirmedMillis() {
         return selectMajorityMillis(false);
+    }
+
+    void updateLastConfirmedMillis() {
+        lastConfirmedMillis = computeConfirmedMillis();
+    }
+
+    /** Returns the result of {@link #computeConfirmedMillis} at the last probe, at no cost. */
+    public long getLastConfirmedMillis() {
+        return lastConfirmedMillis;
     }
 
     /** Returns what probes that leave now would probably confirm. It may only decide when to ask them. */

@@ -366,7 +366,8 @@ final class Roles {
                 currentReads,
                 placementPolicy,
                 evaluator,
-                outboxes);
+                outboxes,
+                clocks.getWallClocks());
         terms.setChangeListener(writes::reviewLeadership);
         watches = new WatchService(runtime, topology, localVoter, replicaLog, leases, currentReads, repairer);
         router = new Router(

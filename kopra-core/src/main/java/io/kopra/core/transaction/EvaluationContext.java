@@ -16,9 +16,16 @@ import io.kopra.core.proto.GroupState;
  *
  * @param logPosition the last position; an appended entry takes the next one
  * @param rows every row space at {@code logPosition}
+ * @param majorityMillis a time that the wall clocks of a majority of the sites have shown, or 0 if none is known
  */
 public record EvaluationContext(
-        long logPosition, Proposer proposer, GroupState state, RowReader rows, long wallMillis, ActionScope action) {
+        long logPosition,
+        Proposer proposer,
+        GroupState state,
+        RowReader rows,
+        long wallMillis,
+        long majorityMillis,
+        ActionScope action) {
     /**
      * What the leader contributes to positions, history ids and reset tokens.
      *
@@ -33,13 +40,26 @@ public record EvaluationContext(
     /** What the procedure or conditional write of one call runs with. {@code meteredRows} limits what it reads. */
     public record ActionScope(RowReader meteredRows, CallControl control) {}
 
-    public EvaluationContext(long logPosition, Proposer proposer, GroupState state, RowReader rows, long wallMillis) {
-        this(logPosition, proposer, state, rows, wallMillis, new ActionScope(rows, new CallControl(false)));
+    public EvaluationContext(
+            long logPosition,
+            Proposer proposer,
+            GroupState state,
+            RowReader rows,
+            long wallMillis,
+            long majorityMillis) {
+        this(
+                logPosition,
+                proposer,
+                state,
+                rows,
+                wallMillis,
+                majorityMillis,
+                new ActionScope(rows, new CallControl(false)));
     }
 
     public EvaluationContext withAction(RowReader meteredRows, CallControl control) {
         return new EvaluationContext(
-                logPosition, proposer, state, rows, wallMillis, new ActionScope(meteredRows, control));
+                logPosition, proposer, state, rows, wallMillis, majorityMillis, new ActionScope(meteredRows, control));
     }
 
     /** Returns {@code logPosition} as requests, responses and procedures name it. */
@@ -79,6 +99,6 @@ public record EvaluationContext(
 
     /** Returns the context after an entry with {@code nextState}, whose effects {@code rows} already has. */
     public EvaluationContext createSuccessor(GroupState nextState) {
-        return new EvaluationContext(logPosition + 1, proposer, nextState, rows, wallMillis, action);
+        return new EvaluationContext(logPosition + 1, proposer, nextState, rows, wallMillis, majorityMillis, action);
     }
 }

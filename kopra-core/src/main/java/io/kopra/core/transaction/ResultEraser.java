@@ -90,7 +90,7 @@ final class ResultEraser {
                 ? null
                 : TransactionRecords.findRecord(
                         new TransactionId(transactionId),
-                        new EvaluationContext(0, new EvaluationContext.Proposer(0, 0, 0, 0), state, rows, 0));
+                        new EvaluationContext(0, new EvaluationContext.Proposer(0, 0, 0, 0), state, rows, 0, 0));
         return record == null ? ErasedResult.ERASED_RESULT_UNSPECIFIED : record.getErasedResult();
     }
 

@@ -1,5 +1,6 @@
 package io.kopra.core.transaction;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kopra.api.HistoryIds;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Safety uses no clock: an id at or above the group's floor has its row if it was executed, and an id below the
  * floor never executes. (A backup without ids has a {@linkplain RestoredTransactions#expireGeneratedIds bound} of its own.)
  * Clocks decide only when the floor rises. It rises to a value that was computed at its previous
- * rise from the lower of the leader's and the client's clock, so no single step of either or both expires an id early.
+ * rise from the lowest of the leader's, the client's and a majority's clock, so no single step of them expires an id early.
  */
 final class TransactionRecords {
     private static final int FLOOR_RISES_PER_WINDOW = 4;
@@ -128,7 +129,8 @@ final class TransactionRecords {
             return;
         }
         long wallMillis = entry.getContext().wallMillis();
-        long expiryMillis = Math.max(0, Math.min(wallMillis, creationMillis) - windowMillis);
+        long expiryMillis = Math.max(
+                0, Longs.min(wallMillis, creationMillis, entry.getContext().majorityMillis()) - windowMillis);
         long nextFloorMillis = state.getNextTransactionFloorMillis();
         if (nextFloorMillis > wallMillis - windowMillis) {
             // The clock that computed the next floor was ahead of this one.

@@ -8,6 +8,7 @@ import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
+import io.kopra.core.clock.WallClocks;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
@@ -80,6 +81,7 @@ public final class WritePipeline {
     private final PlacementPolicy policy;
     private final Evaluator evaluator;
     private final OutboxDispatcher outboxes;
+    private final WallClocks wallClocks;
     private final ActiveGroups<WriteQueue> queues = new ActiveGroups<>();
     private final LargeWrites largeWrites;
     private final CrashSuspicion crashSuspicion;
@@ -97,7 +99,8 @@ public final class WritePipeline {
             CurrentReads currentReads,
             PlacementPolicy policy,
             Evaluator evaluator,
-            OutboxDispatcher outboxes) {
+            OutboxDispatcher outboxes,
+            WallClocks wallClocks) {
         this.runtime = runtime;
         this.topology = topology;
         this.localVoter = localVoter;
@@ -109,6 +112,7 @@ public final class WritePipeline {
         this.policy = policy;
         this.evaluator = evaluator;
         this.outboxes = outboxes;
+        this.wallClocks = wallClocks;
         largeWrites = new LargeWrites(
                 JobQueue.createForLargeJobs("large writes", runtime),
                 runtime.timers(),
@@ -264,7 +268,8 @@ public final class WritePipeline {
                         runtime.getNowNanos()),
                 createState(replica, placement),
                 rows,
-                wallMillis);
+                wallMillis,
+                wallClocks.getLastConfirmedMillis());
         EvaluationJob job = new EvaluationJob(
                 evaluator,
                 inputs,

@@ -90,7 +90,7 @@ class KnownTransactionBugsTest {
 
     @Test
     @KnownBug(name = "k27_two_fast_clocks_raise_id_floor", failure = "the transaction records after the correction")
-    void idsExpireAfterTheClocksOfAClientAndALeaderWereAYearAhead() {
+    void idsExpireAfterTheClocksOfAClientAndTheOnlySiteWereAYearAhead() {
         int writeCount = 2_000;
         commitHourlyWrites(TestGroup.START_MILLIS + Duration.ofDays(365).toMillis(), 500);
 
@@ -99,6 +99,18 @@ class KnownTransactionBugsTest {
         assertThat(group.listStoredRows(RowSpace.TRANSACTION_IDS).size())
                 .as("the transaction records after the correction")
                 .isLessThan(writeCount / 2);
+    }
+
+    @Test
+    void idsExpireAfterTheClocksOfAClientAndALeaderWereAYearAheadOfTheMajority() {
+        int writeCount = 2_000;
+        group.leaderClockOffsetMillis = Duration.ofDays(365).toMillis();
+        commitHourlyWrites(TestGroup.START_MILLIS + group.leaderClockOffsetMillis, 500);
+        group.leaderClockOffsetMillis = 0;
+
+        commitHourlyWrites(group.wallMillis - Duration.ofDays(365).toMillis(), writeCount);
+
+        assertThat(group.listStoredRows(RowSpace.TRANSACTION_IDS)).hasSizeLessThan(writeCount / 2);
     }
 
     @Test

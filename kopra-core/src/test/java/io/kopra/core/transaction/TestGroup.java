@@ -53,6 +53,10 @@ public final class TestGroup implements RowReader {
     public GroupState state = GroupState.getDefaultInstance();
     public EvaluationContext.Proposer proposer = new EvaluationContext.Proposer(0, 0, 0, 0);
     public long wallMillis = START_MILLIS;
+
+    /** How far {@link #wallMillis} is ahead of the other sites' clocks. */
+    public long leaderClockOffsetMillis;
+
     public int clusterVersion = ClusterVersions.TIMERS;
     public ShardMap shardMap = ShardMap.getDefaultInstance();
     public int readCount;
@@ -97,7 +101,8 @@ public final class TestGroup implements RowReader {
     }
 
     public EvaluationContext createContext() {
-        return new EvaluationContext(getPosition(), proposer, state, this, wallMillis);
+        return new EvaluationContext(
+                getPosition(), proposer, state, this, wallMillis, wallMillis - leaderClockOffsetMillis);
     }
 
     public Response submitCall(Call call) {

@@ -316,6 +316,7 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
 
     private void interruptUntilFinished() {
         int interruptCount = 0;
+        int discardInterruptCount = 0;
         long initializerNanos = 0;
         while (true) {
             boolean isInitializingClass = isInProtectedInitializer();
@@ -332,7 +333,10 @@ final class RunningCall implements Transaction, IsolatedRunner.AttemptListener {
                     // A snapshot keeps deleted rows on disk.
                     control.releaseSnapshot();
                 }
-                if (runningReadCount == 0 && (isCancellationDue || isDiscarded()) && !isInitializingClass) {
+                // Each interrupt costs a blocked thread CPU time, which would hide its stall from the leader for good.
+                boolean mustRestart = isDiscarded() && discardInterruptCount < MAX_IGNORED_INTERRUPTS;
+                if (runningReadCount == 0 && (isCancellationDue || mustRestart) && !isInitializingClass) {
+                    discardInterruptCount++;
                     discardInstances("A cancelled call was interrupted");
                     thread.interrupt();
                     if (isCancellationDue && interruptCount++ == MAX_IGNORED_INTERRUPTS) {

@@ -3,6 +3,7 @@ package io.kopra.server.procedure;
 import static io.kopra.server.Fixtures.TIMEOUT;
 import static io.kopra.server.Fixtures.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.BufferedTransaction;
@@ -14,7 +15,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,7 +49,41 @@ class EndlessInitializerTest {
         }
     }
 
-    private static ByteString executeCall(ProcedureInstances instances, CallControl control, String action) {
+    /** Such a call may be waiting for another thread's initializer, where only the detection of its stall frees its group. */
+    @Test
+    void stopsInterruptingADiscardedCallUntilItIsCancelled() {
+        int maxInterruptCount = 12;
+        ProcedureInstances instances = new ProcedureInstances(Map.of(), _ -> {});
+        CallControl control = new CallControl(false);
+        RunningCall call = createCall(control);
+        call.startCall(instances);
+        try {
+            instances.markDiscarded("Another call was stopped");
+            instances.publishDiscard();
+
+            assertThat(awaitInterrupt(TIMEOUT)).isTrue();
+            int interruptCount = 1;
+            while (interruptCount < maxInterruptCount && awaitInterrupt(Duration.ofSeconds(1))) {
+                interruptCount++;
+            }
+            assertThat(interruptCount).isLessThan(maxInterruptCount);
+            control.cancelCall();
+            assertThat(awaitInterrupt(TIMEOUT)).isTrue();
+        } finally {
+            assertThatThrownBy(call::finishCall).isInstanceOf(RuntimeException.class);
+        }
+    }
+
+    private static boolean awaitInterrupt(Duration timeout) {
+        try {
+            Thread.sleep(timeout);
+            return false;
+        } catch (InterruptedException _) {
+            return true;
+        }
+    }
+
+    private static RunningCall createCall(CallControl control) {
         BufferedTransaction transaction = new BufferedTransaction("g", 1, new RowReader() {
             @Override
             public ByteString getValue(ByteString key) {
@@ -58,8 +95,12 @@ class EndlessInitializerTest {
                 return QueryResult.getDefaultInstance();
             }
         });
-        RunningCall call = new RunningCall(
+        return new RunningCall(
                 transaction, control, MemoryLimits.computeForHeap(64 << 20), Duration.ZERO, () -> {}, () -> {});
+    }
+
+    private static ByteString executeCall(ProcedureInstances instances, CallControl control, String action) {
+        RunningCall call = createCall(control);
         try {
             call.startCall(instances);
             return Procedures.executeProcedure(

@@ -1,6 +1,8 @@
 package io.kopra.server.procedure;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.MapMaker;
+import com.google.common.collect.Streams;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
 import java.lang.ref.WeakReference;
@@ -9,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.management.InstanceNotFoundException;
 import javax.management.MBeanServer;
@@ -23,6 +26,9 @@ final class DiscardedLoaders {
     /** Bounds their threads, and their classes, which are outside the heap. */
     static final int MAX_LOADER_COUNT = 8;
 
+    /** One for the JVM, as its listener is never removed. A node without jars does not start the MBean server. */
+    private static final Supplier<MBeanRegistrations> MBEAN_REGISTRATIONS = Suppliers.memoize(MBeanRegistrations::new);
+
     private final List<WeakReference<ClassLoader>> loaders = new CopyOnWriteArrayList<>();
 
     /** Those of all versions, also while they are in use. */
@@ -30,6 +36,7 @@ final class DiscardedLoaders {
             Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
     void recordCreation(ClassLoader loader) {
+        var _ = MBEAN_REGISTRATIONS.get();
         createdLoaders.add(loader);
     }
 
@@ -51,7 +58,8 @@ final class DiscardedLoaders {
     /** Another copy of a jar would get the security provider of the first one, or fail to register its MBean. */
     private boolean hasRegistrations() {
         MBeanServer server = ManagementFactory.getPlatformMBeanServer();
-        return Stream.concat(
+        return Streams.concat(
+                        MBEAN_REGISTRATIONS.get().streamClassLoaders(),
                         Stream.of(Security.getProviders())
                                 .map(provider -> provider.getClass().getClassLoader()),
                         server.queryNames(null, null).stream().map(name -> findClassLoader(server, name)))

@@ -206,7 +206,7 @@ class CallIsolationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"use-provider", "register-mbean"})
+    @ValueSource(strings = {"use-provider", "register-mbean", "register-wrapped-mbean"})
     void runsAVersionInAChildProcessWhileTheJdkHasAnObjectOfAnother(String action) throws Exception {
         assertThat(executeCall(action, false).pid()).isEqualTo(OWN_PID);
 

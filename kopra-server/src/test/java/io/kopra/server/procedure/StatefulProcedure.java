@@ -22,6 +22,7 @@ import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import javax.management.JMException;
 import javax.management.ObjectName;
+import javax.management.StandardMBean;
 
 /** Keeps state between calls. It does what its argument names, and returns the id of its process and the size of its table. */
 public final class StatefulProcedure implements Procedure {
@@ -113,9 +114,12 @@ public final class StatefulProcedure implements Procedure {
         return ByteString.copyFromUtf8(ProcessHandle.current().pid() + " " + table.size());
     }
 
-    private static void registerMBean() {
+    private static void registerMBean(boolean isWrapped) {
         try {
-            ManagementFactory.getPlatformMBeanServer().registerMBean(new JarState(), new ObjectName(MBEAN_NAME));
+            ManagementFactory.getPlatformMBeanServer()
+                    .registerMBean(
+                            isWrapped ? new StandardMBean(new JarState(), JarStateMBean.class) : new JarState(),
+                            new ObjectName(MBEAN_NAME));
         } catch (JMException e) {
             throw new IllegalStateException(e);
         }
@@ -166,7 +170,8 @@ public final class StatefulProcedure implements Procedure {
                     throw new IllegalStateException("The JDK has the provider of another class loader");
                 }
             }
-            case "register-mbean" -> registerMBean();
+            case "register-mbean" -> registerMBean(false);
+            case "register-wrapped-mbean" -> registerMBean(true);
             case "read-with-thread-local" -> {
                 if (PLAIN_LOCAL.get() != null) {
                     throw new IllegalStateException("The thread has the value of an unfinished call");

@@ -66,7 +66,7 @@ final class ChildProcess {
         // collector.
         builder.environment().keySet().removeAll(JVM_OPTION_VARIABLES);
         try {
-            process = builder.start();
+            process = Installation.startJava(builder);
         } catch (IOException e) {
             deleteSocketFile(socketFile);
             throw e;

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.lang.foreign.Linker;
 import java.lang.management.ManagementFactory;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +41,35 @@ public final class Installation {
             var _ = Cipher.getMaxAllowedKeyLength("AES");
         } catch (NoSuchAlgorithmException e) {
             throw new IOException("Cannot load the JDK's cryptography policy", e);
+        }
+    }
+
+    /**
+     * Starts {@code builder}, whose program is the running JDK's {@code java}. If an update has replaced or deleted that JDK,
+     * it starts the {@code java} at the same path, in {@code JAVA_HOME} or on the {@code PATH}.
+     */
+    static Process startJava(ProcessBuilder builder) throws IOException {
+        try {
+            return builder.start();
+        } catch (IOException failure) {
+            List<String> command = new ArrayList<>(builder.command());
+            Stream<Path> homeFile =
+                    Stream.ofNullable(builder.environment().get("JAVA_HOME")).map(home -> Path.of(home, "bin", "java"));
+            command.set(
+                    0,
+                    Stream.concat(Stream.of(Path.of(command.getFirst())), homeFile)
+                            .filter(Files::isExecutable)
+                            .findFirst()
+                            .map(Path::toString)
+                            .orElse("java"));
+            try {
+                return SpawnedProcess.startProcess(builder.command(command));
+            } catch (IOException secondFailure) {
+                throw new IOException(
+                        "%s; nor did %s start: %s"
+                                .formatted(failure.getMessage(), command.getFirst(), secondFailure.getMessage()),
+                        failure);
+            }
         }
     }
 

@@ -1,6 +1,8 @@
 package io.kopra.server.procedure;
 
+import com.google.common.primitives.Ints;
 import io.kopra.server.reactor.ClassLoadingActivity;
+import org.jspecify.annotations.Nullable;
 
 /** The methods that {@link InstrumentingClassLoader} makes the code of procedure jars call. */
 public final class CancellationChecks {
@@ -37,6 +39,13 @@ public final class CancellationChecks {
             call.checkLimits((long) length * elementBytes);
         }
         return length;
+    }
+
+    /** Precedes each call of {@link String#repeat}, which then throws for a null {@code text}. */
+    public static void checkRepetition(@Nullable String text, int count) {
+        if (text != null) {
+            int _ = checkArrayLength(Ints.saturatedCast((long) text.length() * count), Character.BYTES);
+        }
     }
 
     /** Precedes each allocation of several dimensions at once. {@code elementBytes} is that of the last dimension. */

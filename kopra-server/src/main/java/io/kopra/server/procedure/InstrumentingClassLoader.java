@@ -1,5 +1,6 @@
 package io.kopra.server.procedure;
 
+import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_Throwable;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -356,6 +357,12 @@ final class InstrumentingClassLoader extends URLClassLoader {
             case InvokeInstruction call
             when call.owner().asInternalName().startsWith("java/util/concurrent/locks/") ->
                 insertLockCount(builder, call.name().stringValue());
+            case InvokeInstruction call
+            when call.owner().matches(CD_String) && call.name().equalsString("repeat") ->
+                builder.dup2()
+                        .invokestatic(CHECKPOINTS, "checkRepetition", MethodTypeDesc.of(CD_void, CD_String, CD_int));
+            case InvokeInstruction call ->
+                SizedAllocations.findElementKind(call).ifPresent(elementKind -> insertArrayCheck(builder, elementKind));
             default -> {}
         }
     }

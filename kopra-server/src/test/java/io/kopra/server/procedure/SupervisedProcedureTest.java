@@ -162,6 +162,11 @@ class SupervisedProcedureTest {
     @ValueSource(
             strings = {
                 "allocate-array",
+                "allocate-in-jdk",
+                "allocate-list",
+                "allocate-stream",
+                "allocate-copy",
+                "allocate-repetition",
                 "allocate-matrix",
                 "allocate-empty-rows",
                 "allocate-negative-rows",
@@ -178,8 +183,8 @@ class SupervisedProcedureTest {
     /** The JVM refuses this size without filling the heap. */
     @Test
     @KnownBug(name = "procedure_ends_node", failure = "the stop before the allocation")
-    void stopsACallBeforeALargeAllocationInsideTheJdk() {
-        assertThatThrownBy(() -> executeCall("allocate-in-jdk", false))
+    void stopsACallBeforeALargeAllocationByReflection() {
+        assertThatThrownBy(() -> executeCall("allocate-by-reflection", false))
                 .as("the stop before the allocation")
                 .isInstanceOf(IsolationRequiredException.class);
     }

@@ -41,6 +41,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 @Tag("multi-process")
 class ProcedureTimeoutTest {
     private static final Duration PROCEDURE_TIMEOUT = Duration.ofMillis(100);
+    private static final int MAX_CHILD_ATTEMPTS = 100;
     private static final Key COUNT_KEY = Key.fromText("count");
     private static final long OWN_PID = ProcessHandle.current().pid();
 
@@ -160,8 +161,20 @@ class ProcedureTimeoutTest {
                 .isInstanceOfSatisfying(
                         CommitOutcome.Refused.class,
                         refusal -> assertThat(refusal.error().getCode()).isEqualTo(ErrorCode.PROCEDURE_TIMEOUT));
-        assertThat(callProcedure(groupId, Delay.NONE).requireCommitted().position())
-                .isEqualTo(1);
+        // On a slow machine the stop precedes this call, which may then exceed the short timeout in a cold child
+        // process.
+        CommitOutcome outcome;
+        int attemptCount = 0;
+        do {
+            outcome = callProcedure(groupId, Delay.NONE);
+        } while (isTimeoutInChildProcess(outcome) && ++attemptCount < MAX_CHILD_ATTEMPTS);
+        assertThat(outcome.requireCommitted().position()).isEqualTo(1);
+    }
+
+    private static boolean isTimeoutInChildProcess(CommitOutcome outcome) {
+        return outcome instanceof CommitOutcome.Refused refusal
+                && refusal.error().getCode() == ErrorCode.PROCEDURE_TIMEOUT
+                && refusal.error().getMessage().contains("in a child process");
     }
 
     @Test

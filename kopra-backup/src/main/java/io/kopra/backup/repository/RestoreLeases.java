@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.kopra.backup.storage.BackupException;
+import io.kopra.backup.storage.ObjectStore.ObjectLock;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +16,7 @@ import java.util.function.Supplier;
  * id in its high half, and from what it restores in its low half. It leaves the lease if its run is unfinished, and so may need the backup again.
  *
  * <p>A delete holds a lease too, whose low half is 0. Each side writes its own lease and then looks for the other's, so they never both proceed.
+ * Each also locks the backup's id marker, which in a directory covers a command that cannot write its lease, or is paused.
  */
 public record RestoreLeases(Repository repository) {
     /** No repeat of the run can succeed after these. */
@@ -23,6 +25,13 @@ public record RestoreLeases(Repository repository) {
     /** Runs {@code restore} without a lease if the repository refuses one, as a read-only one does. */
     public <T> T callWithLease(
             String backupId, List<String> scope, Consumer<String> progressPrinter, Supplier<T> restore) {
+        try (ObjectLock _ = lockBackup(backupId, /* isShared= */ true, describeDelete(backupId))) {
+            return callUnderLock(backupId, scope, progressPrinter, restore);
+        }
+    }
+
+    private <T> T callUnderLock(
+            String backupId, List<String> scope, Consumer<String> progressPrinter, Supplier<T> restore) {
         long leaseId = computeDeleteLeaseId(backupId) | Math.max(1, Integer.toUnsignedLong(hashText(scope.toString())));
         CutLease lease;
         try {
@@ -30,6 +39,7 @@ public record RestoreLeases(Repository repository) {
         } catch (UncheckedIOException exception) {
             progressPrinter.accept("Warning: the repository refuses a lease, so do not delete backup %s meanwhile. %s"
                     .formatted(backupId, exception.getMessage()));
+            repository.checkBackupExists(backupId);
             return restore.get();
         }
         try (lease) {
@@ -39,7 +49,7 @@ public record RestoreLeases(Repository repository) {
                         computeDeleteLeaseId(backupId),
                         CutLease.TIMEOUT,
                         progressPrinter,
-                        "Backup %s is being deleted".formatted(backupId));
+                        describeDelete(backupId));
                 repository.checkBackupExists(backupId);
                 T result = restore.get();
                 lease.deleteLease();
@@ -55,6 +65,7 @@ public record RestoreLeases(Repository repository) {
 
     /** Runs {@code deletion}, unless a restore has a lease of the backup. It is a guard for {@link BackupDeleter}. */
     public void runWithoutRestore(String backupId, Runnable deletion) {
+        String refusal = "A restore of backup %s has started; wait until it ends, or stop it".formatted(backupId);
         CutLease lease = null;
         try {
             lease = CutLease.acquireLease(repository, computeDeleteLeaseId(backupId), CutLease.TIMEOUT);
@@ -62,11 +73,9 @@ public record RestoreLeases(Repository repository) {
             // A full repository must allow a delete. It refuses a new restore's lease too, and that restore warns of
             // it.
         }
-        try {
+        try (ObjectLock _ = lockBackup(backupId, /* isShared= */ false, refusal)) {
             if (hasLease(backupId)) {
-                throw new BackupException(
-                        "INVALID_REQUEST",
-                        "A restore of backup %s has started; wait until it ends, or stop it".formatted(backupId));
+                throw new BackupException("INVALID_REQUEST", refusal);
             }
             deletion.run();
         } finally {
@@ -74,6 +83,14 @@ public record RestoreLeases(Repository repository) {
                 lease.deleteLease();
             }
         }
+    }
+
+    private ObjectLock lockBackup(String backupId, boolean isShared, String refusal) {
+        ObjectLock lock = repository.store().tryLockObject(Repository.IDS + "/" + backupId, isShared);
+        if (lock == null) {
+            throw new BackupException("INVALID_REQUEST", refusal);
+        }
+        return lock;
     }
 
     /** Returns whether a restore of the backup is running, or has stopped unfinished. */
@@ -96,6 +113,10 @@ public record RestoreLeases(Repository repository) {
                 .filter(leaseId -> (int) (leaseId >> Integer.SIZE) == hashText(backupId)
                         && leaseId != computeDeleteLeaseId(backupId))
                 .toList();
+    }
+
+    private static String describeDelete(String backupId) {
+        return "Backup %s is being deleted".formatted(backupId);
     }
 
     private static long computeDeleteLeaseId(String backupId) {

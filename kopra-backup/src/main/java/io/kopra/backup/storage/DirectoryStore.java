@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
@@ -17,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -182,6 +184,43 @@ final class DirectoryStore implements ObjectStore {
             }
             return true;
         });
+    }
+
+    @Override
+    public @Nullable ObjectLock tryLockObject(String name, boolean isShared) {
+        return callFileSystem(name, _ -> tryLockFile(root.resolve(name), isShared))
+                .orElse(null);
+    }
+
+    private static Optional<ObjectLock> tryLockFile(Path file, boolean isShared) {
+        FileChannel channel;
+        try {
+            channel = FileChannel.open(file, isShared ? StandardOpenOption.READ : StandardOpenOption.WRITE);
+        } catch (IOException _) {
+            return Optional.of(() -> {});
+        }
+        boolean isGranted;
+        try {
+            isGranted = channel.tryLock(0, Long.MAX_VALUE, isShared) != null;
+        } catch (OverlappingFileLockException _) {
+            // The JVM refuses even a second shared lock of its own.
+            isGranted = isShared;
+        } catch (IOException _) {
+            // The file system has no locks.
+            isGranted = true;
+        }
+        if (!isGranted) {
+            closeChannel(channel);
+        }
+        return isGranted ? Optional.of(() -> closeChannel(channel)) : Optional.empty();
+    }
+
+    private static void closeChannel(FileChannel channel) {
+        try {
+            channel.close();
+        } catch (IOException _) {
+            // Nothing was written, and the descriptor is released anyway.
+        }
     }
 
     @Override

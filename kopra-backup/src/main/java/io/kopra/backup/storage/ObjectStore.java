@@ -18,6 +18,11 @@ public interface ObjectStore extends AutoCloseable {
     /** Stored bytes that belong to no object: the old versions of the deleted object {@code name}, or a temporary file. */
     record Remnant(String name, Runnable deleter) {}
 
+    interface ObjectLock extends AutoCloseable {
+        @Override
+        void close();
+    }
+
     static ObjectStore openStore(RepositoryLocation location) {
         return openStore(() -> location, /* wasReachable= */ false);
     }
@@ -74,6 +79,14 @@ public interface ObjectStore extends AutoCloseable {
 
     /** Deletes the object durably. Does nothing if there is no such object. */
     void deleteObject(String name);
+
+    /**
+     * Takes an advisory lock, or returns null if a conflicting one is held. A shared lock needs only read access. An absent object,
+     * and a store without locks, grant every lock. The lock ends if its process exits or reads the object, or the object is replaced.
+     */
+    default @Nullable ObjectLock tryLockObject(String name, boolean isShared) {
+        return () -> {};
+    }
 
     /** Returns the remnants under {@code directoryName}, including those of writes in progress. */
     default List<Remnant> listRemnants(String directoryName) {

@@ -43,5 +43,10 @@ public record FailingStore(ObjectStore store, Predicate<String> isUnwritable, Pr
     }
 
     @Override
+    public @Nullable ObjectLock tryLockObject(String name, boolean isShared) {
+        return store.tryLockObject(name, isShared);
+    }
+
+    @Override
     public void close() {}
 }

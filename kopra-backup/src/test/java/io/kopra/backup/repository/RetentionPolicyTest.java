@@ -8,20 +8,24 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.api.proto.PackRecord;
 import io.kopra.api.proto.PartitionIndex;
+import io.kopra.api.proto.RepositoryLocation;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.storage.BackupException;
+import io.kopra.backup.storage.ObjectStore;
 import io.kopra.junit.KnownBug;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RetentionPolicyTest {
-    private final Repository repository = new Repository(new MemoryStore());
+    private Repository repository = new Repository(new MemoryStore());
 
     /** The Mondays of January 2027 are the 4th, 11th, 18th and 25th. */
     @ParameterizedTest
@@ -173,10 +177,26 @@ class RetentionPolicyTest {
 
     @Test
     @KnownBug(name = "restore_lease_is_not_exclusive", failure = "the deletion during the restore")
-    void keepsABackupDuringARestoreThatCannotWriteTheRepository() {
+    void keepsABackupDuringARestoreThatCannotWriteAStoreWithoutLocks() {
+        checkDeleteDuringReadOnlyRestore();
+    }
+
+    @Test
+    void keepsABackupDuringARestoreThatCannotWriteItsDirectory(@TempDir Path directory) {
+        try (ObjectStore store = ObjectStore.openStore(RepositoryLocation.newBuilder()
+                .setDirectory(directory.toString())
+                .build())) {
+            repository = new Repository(store);
+
+            checkDeleteDuringReadOnlyRestore();
+        }
+    }
+
+    private void checkDeleteDuringReadOnlyRestore() {
         BackupManifest manifest = startBackup("own", "01T00:00");
         repository.finishBackup(manifest);
         String backupId = manifest.getBackupId();
+        repository.confirmBackup(backupId);
         Repository readOnlyRepository = new Repository(new FailingStore(repository.store(), _ -> true, _ -> false));
         Supplier<BackupDeleter.Result> delete = () -> new BackupDeleter(repository)
                 .deleteBackups(List.of(backupId), new RestoreLeases(repository)::runWithoutRestore);
@@ -185,6 +205,9 @@ class RetentionPolicyTest {
                         .callWithLease(backupId, List.of("group"), _ -> {}, delete)))
                 .as("the deletion during the restore")
                 .isInstanceOf(BackupException.class);
+        assertThat(repository.hasBackup(backupId)).isTrue();
+        var _ = delete.get();
+        assertThat(repository.hasBackup(backupId)).isFalse();
     }
 
     private BackupManifest startBackup(String clusterId, String dayAndTime) {

@@ -14,4 +14,4 @@ before or after these fixes. `S3StoreTest` and `RemnantsTest` use a mock on loop
 A connection error is final until one request of the command has succeeded, so a wrong endpoint still fails at once. Status 507 is final,
 because a delete in a full repository depends on that failure. A lease renewal is sent once, since the next follows in 2 s.
 
-Not done: the command still holds about 80 bytes for each pack, or 0.5 GB at 60 TB.
+The command's memory still [grows with the packs](bugs/backup_command_memory_grows_with_packs.md).

@@ -54,14 +54,16 @@ public final class Backup {
         return index;
     }
 
-    /** Throws unless each index is intact, and {@code packSizes} has each of its packs with the recorded size. */
-    void checkIndexesAndPacks(Map<Long, Long> packSizes) {
+    /** Throws unless each index is intact, and each of its packs is unmarked and in {@code packs} with the recorded size. */
+    void checkIndexesAndPacks(PackListing packs, Set<Long> markedPackIds) {
         for (Partition partition : listPartitions()) {
             PartitionIndex index = readIndex(partition.index());
-            if (!index.getGroupsList().stream()
-                            .allMatch(group -> packSizes.keySet().containsAll(group.getPackIdsList()))
+            if (index.getGroupsList().stream()
+                            .flatMap(group -> group.getPackIdsList().stream())
+                            .anyMatch(packId -> !packs.isListed(packId) || markedPackIds.contains(packId))
                     || index.getPacksList().stream()
-                            .anyMatch(pack -> packSizes.getOrDefault(pack.getPackId(), -1L) != pack.getSizeBytes())) {
+                            .anyMatch(pack -> !packs.hasPack(pack.getPackId(), pack.getSizeBytes())
+                                    || markedPackIds.contains(pack.getPackId()))) {
                 throw BackupException.createDamageException(
                         repository.store(),
                         "a pack of index %d of backup %s is missing or damaged"

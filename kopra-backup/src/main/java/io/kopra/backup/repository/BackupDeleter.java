@@ -14,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -181,7 +183,7 @@ public record BackupDeleter(Repository repository) {
                     .flatMap(remnant -> Repository.parsePackId(remnant.name()).stream())
                     .collect(Collectors.toCollection(HashSet::new));
             if (!removedPackIds.containsAll(unusedIds)) {
-                excludeUsedPacks(unusedIds, new HashSet<>());
+                excludeUsedPacks(unusedIds::remove, new HashSet<>());
             }
             remnants.removeIf(remnant -> {
                 IndexName index = IndexName.parseName(remnant.name());
@@ -207,10 +209,10 @@ public record BackupDeleter(Repository repository) {
         // Before the packs, so that a pack that they name and that is not listed is gone for good.
         List<Long> earlierListIds = repository.listNumbers(Repository.GARBAGE);
         Set<Long> markedPackIds = repository.listMarkedPackIds();
-        Set<Long> remainingIds = repository.listPackSizes().keySet();
-        Set<Long> unusedIds = new HashSet<>(remainingIds);
+        PackListing packs = new PackListing(repository.store());
         Set<IndexName> readNames = new HashSet<>();
-        excludeUsedPacks(unusedIds, readNames);
+        excludeUsedPacks(packs::excludePack, readNames);
+        Set<Long> unusedIds = packs.streamIncludedIds().boxed().collect(Collectors.toCollection(HashSet::new));
         if (!unusedIds.isEmpty()) {
             String listName = Repository.formatNumberedName(Repository.GARBAGE, new SecureRandom().nextLong());
             try {
@@ -221,14 +223,14 @@ public record BackupDeleter(Repository repository) {
             }
             deleteObjects(unusedIds.stream().map(Repository::formatPackName));
             repository.store().deleteObject(listName);
-            unusedIds.forEach(remainingIds::remove);
         }
+        Predicate<Long> isRemaining = packId -> packs.isListed(packId) && !unusedIds.contains(packId);
         deleteObjects(markedPackIds.stream()
-                .filter(packId -> !remainingIds.contains(packId))
+                .filter(isRemaining.negate())
                 .flatMap(packId -> Stream.of(Repository.DAMAGED, Repository.UNREADABLE)
                         .map(directoryName -> Repository.formatNumberedName(directoryName, packId))));
         deleteObjects(earlierListIds.stream()
-                .filter(listId -> isObsolete(listId, remainingIds))
+                .filter(listId -> isObsolete(listId, isRemaining))
                 .map(listId -> Repository.formatNumberedName(Repository.GARBAGE, listId)));
         return unusedIds;
     }
@@ -241,7 +243,7 @@ public record BackupDeleter(Repository repository) {
         } catch (UncheckedIOException exception) {
             // A backup that starts after the second catalog uses only new packs, and those of the backups in it.
             Set<String> backupIds = listIdsIfAllFinished(exception);
-            excludeUsedPacks(packIds, readNames);
+            excludeUsedPacks(packIds::remove, readNames);
             if (!listIdsIfAllFinished(exception).equals(backupIds)) {
                 throw new BackupException(
                         "UNAVAILABLE",
@@ -250,7 +252,7 @@ public record BackupDeleter(Repository repository) {
             }
             return;
         }
-        excludeUsedPacks(packIds, readNames);
+        excludeUsedPacks(packIds::remove, readNames);
     }
 
     /** Unlike {@link #checkNoBackupIsRunning}, assumes that any unfinished backup is running. */
@@ -268,24 +270,24 @@ public record BackupDeleter(Repository repository) {
     }
 
     /** The delete that wrote a list may only be paused, so the list stays while one of its packs exists. */
-    private boolean isObsolete(long listId, Set<Long> existingPackIds) {
+    private boolean isObsolete(long listId, Predicate<Long> isExistingPack) {
         List<Long> packIds = BackupException.findIntact(() -> repository.readGarbageList(listId));
-        return packIds == null || packIds.stream().noneMatch(existingPackIds::contains);
+        return packIds == null || packIds.stream().noneMatch(isExistingPack);
     }
 
     /**
-     * Removes the packs of every index outside {@code readNames} from {@code packIds}. That includes an index that no
+     * Passes the packs of every index outside {@code readNames} to {@code excludePack}. That includes an index that no
      * manifest names, which a command that is about to finish the backup may have chosen.
      */
-    private void excludeUsedPacks(Set<Long> packIds, Set<IndexName> readNames) {
+    private void excludeUsedPacks(Consumer<Long> excludePack, Set<IndexName> readNames) {
         try {
-            excludeIndexedPacks(packIds, readNames);
+            excludeIndexedPacks(excludePack, readNames);
         } catch (UncheckedIOException exception) {
             throw new BackupException("IO_ERROR", "A manifest or index is unreadable: " + exception.getMessage());
         }
     }
 
-    private void excludeIndexedPacks(Set<Long> packIds, Set<IndexName> readNames) {
+    private void excludeIndexedPacks(Consumer<Long> excludePack, Set<IndexName> readNames) {
         Set<IndexName> names = new HashSet<>(repository.listIndexNames());
         Repository.Catalog catalog = repository.readCatalog();
         checkNoBackupIsRunning(catalog);
@@ -295,7 +297,7 @@ public record BackupDeleter(Repository repository) {
                 PartitionIndex index = repository.findIndex(name);
                 if (index != null) {
                     index.getGroupsList()
-                            .forEach(group -> group.getPackIdsList().forEach(packIds::remove));
+                            .forEach(group -> group.getPackIdsList().forEach(excludePack));
                 } else if (repository.hasBackup(name.backupId())) {
                     throw BackupException.createDamageException(
                             repository.store(),

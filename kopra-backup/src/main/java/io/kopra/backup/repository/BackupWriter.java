@@ -38,9 +38,9 @@ public final class BackupWriter {
 
     private record PartitionKey(String backupId, int partition) {}
 
-    /** {@code packSizes} omits the packs that are being deleted. {@code damagedPackIds} is thread-safe. */
+    /** {@code packs} excludes the packs that are being deleted. {@code damagedPackIds} is thread-safe. */
     private record Inventory(
-            Map<PartitionKey, List<IndexName>> indexNames, Map<Long, Long> packSizes, Set<Long> damagedPackIds) {
+            Map<PartitionKey, List<IndexName>> indexNames, PackListing packs, Set<Long> damagedPackIds) {
         List<IndexName> listIndexNames(String backupId, int partition) {
             return indexNames.getOrDefault(new PartitionKey(backupId, partition), List.of());
         }
@@ -53,7 +53,7 @@ public final class BackupWriter {
                     .distinct()
                     .filter(packId -> !expectedSizes.containsKey(packId)
                             || damagedPackIds.contains(packId)
-                            || !Objects.equals(expectedSizes.get(packId), packSizes.get(packId)))
+                            || !packs.hasPack(packId, Objects.requireNonNull(expectedSizes.get(packId))))
                     .toList();
         }
     }
@@ -124,9 +124,9 @@ public final class BackupWriter {
                         Stream.ofNullable(BackupException.findIntact(() -> repository.readGarbageList(listId))))
                 .flatMap(List::stream)
                 .toList();
-        Map<Long, Long> packSizes = repository.listPackSizes();
-        garbageIds.forEach(packSizes::remove);
-        return new Inventory(indexNames, packSizes, Sets.newConcurrentHashSet(repository.listMarkedPackIds()));
+        PackListing packs = new PackListing(repository.store());
+        garbageIds.forEach(packs::excludePack);
+        return new Inventory(indexNames, packs, Sets.newConcurrentHashSet(repository.listMarkedPackIds()));
     }
 
     /** Returns the totals and the id of an index whose packs are all usable. */

@@ -18,11 +18,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
@@ -397,14 +395,6 @@ public record Repository(ObjectStore store) implements AutoCloseable {
 
     void putMarker(String name) {
         store.putObject(name, MARKER_CONTENT);
-    }
-
-    /** Returns the size in bytes of each pack, by id. */
-    Map<Long, Long> listPackSizes() {
-        Map<Long, Long> sizes = new HashMap<>();
-        store.visitObjects(
-                PACKS, (name, sizeBytes) -> parsePackId(name).ifPresent(packId -> sizes.put(packId, sizeBytes)));
-        return sizes;
     }
 
     /** Returns the numbers of the objects that {@link #formatNumberedName} has named. */

@@ -1,6 +1,5 @@
 package io.kopra.backup.repository;
 
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.kopra.api.proto.BackupManifest;
 import io.kopra.backup.storage.BackupException;
@@ -13,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -32,8 +30,7 @@ public record RetentionPolicy(int dailyCount, int weeklyCount) {
             }
             Set<String> finishedIds = repository.readCatalog().finishedIds();
             Set<Long> markedPackIds = repository.listMarkedPackIds();
-            Map<Long, Long> packSizes =
-                    Maps.filterKeys(repository.listPackSizes(), packId -> !markedPackIds.contains(packId));
+            PackListing packs = new PackListing(repository.store());
             Deque<String> unprotectedIds = deletedBackupIds.stream()
                     .filter(finishedIds::contains)
                     .collect(Collectors.toCollection(ArrayDeque::new));
@@ -47,7 +44,7 @@ public record RetentionPolicy(int dailyCount, int weeklyCount) {
                         Backup backup = repository.openBackup(backupId);
                         // A marker may record only a read error, or the operator may have put back a good copy.
                         backup.recheckMarkedPacks(markedPackIds);
-                        backup.checkIndexesAndPacks(packSizes);
+                        backup.checkIndexesAndPacks(packs, markedPackIds);
                         if (!replacedIds.isEmpty()) {
                             // Damage in a pack that each replaced backup shares makes none of them the last intact one.
                             backup.checkPacksExcept(findSharedPackIds(repository, replacedIds));

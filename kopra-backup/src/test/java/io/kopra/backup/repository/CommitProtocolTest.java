@@ -371,7 +371,7 @@ class CommitProtocolTest {
         assertThat(deleteWithoutWrites(repository, BASE_ID).keptPacksReason()).isNull();
 
         assertThat(repository.readCatalog().ids()).isEmpty();
-        assertThat(repository.listPackSizes()).isEmpty();
+        assertThat(repository.store().listNames(Repository.PACKS)).isEmpty();
     }
 
     @Test

@@ -28,3 +28,6 @@ On real processes, a first read after 1,030 cancellations with a closed stream w
 
 **A race in another test.** `StalledStreamEvictorTest` timed out once during this work. A large response counts twice while it is sent, and the test could take its baseline then.
 A delay in one send and slower polling reproduced that with this fix disabled; a delay alone did not. The test now waits for the socket's thread before it takes the baseline.
+
+**No fix of the remainder is possible in this API.** Let a client open 1,024 pins and send one more first read. In one run its gRPC library has discarded the responses, and in the other it has delivered them. The node receives the same bytes.
+To admit the read, it must end a pin that the second run may use next, or exceed the limit. The same holds for any higher limit, and pins without a limit would let one connection fill the heap.

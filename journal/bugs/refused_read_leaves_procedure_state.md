@@ -15,3 +15,17 @@
 **Cost.** One more thread-local read for each use of a jar's `ThreadLocal`.
 
 **Test.** `CallIsolationTest.discardsTheThreadLocalValuesOfACallThatMustWaitForMemory`. It covers the node, and not the child.
+
+## Failed attempt for the remainder
+
+Every refused read discarded the classes and raised the procedure's [reservation](refused_read_ends_child_process.md). The expected failure `discardsTheUnsynchronizedStateOfACallThatMustWaitForMemory` then passed.
+But a stateless procedure collapsed under plain load. On one real node of 2 GiB, on a shared machine, 32 callers made small calls, and for 10 s another 12 read 20 MB each:
+
+| In 10 s | Small calls before | During the large ones | Failed requests | Small calls 10 s later |
+|---|---|---|---|---|
+| Without the attempt, two runs | 27,005; 19,602 | 18,611; 10,235 | 0 | 20,045; 16,102 |
+| With it | 14,750 | 174 | 38 | 1,768 |
+
+The small calls wait for whole permits for 15 minutes. That is worse than the bug, so the attempt was undone.
+
+Letting the read wait was not built. The state at risk, such as an object from a pool, is guarded by something that the node cannot see. A call that holds the memory may be waiting for it, and would then get a final `PROCEDURE_TIMEOUT`.

@@ -19,3 +19,8 @@ Treating every group without rows as absent would keep rows that the operator as
 **Cost.** A restore reads the first chunk of each group without rows.
 
 **Test.** `BackedUpGroupsTest.recognizesAGroupWhosePositionsAreThoseOfReads`.
+
+**No fix of the remainder is possible.** Under 0.6.0, let a group answer a call without writes, and get position 1 from reads. In one history, two more calls write nothing. In the other, the first puts a row and the second deletes it.
+Neither `TransactionRecord` nor `GroupState` of that release says whether an entry wrote, and its history ids hash the transaction id and the proposer, not the effects. So the backups are equal, and so are the live groups after equal later writes.
+The restore must keep those writes in the first history, and remove them in the second. A refusal of the restore would hit every group that was empty at the backup and has rows now.
+The expected failure is `BackedUpGroupsTest.recognizesAGroupThatAnsweredACallAfterThePositionOfAnEarlierRead`.

@@ -9,7 +9,9 @@ import io.kopra.api.proto.Response;
 import io.kopra.backup.repository.MemoryStore;
 import io.kopra.backup.repository.PackWriter;
 import io.kopra.backup.repository.Repository;
+import io.kopra.junit.KnownBug;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -47,6 +49,13 @@ class BackedUpGroupsTest {
                 .isEqualTo(isUnwritten);
     }
 
+    /** After reads had given the group position 1, release 0.6.0 recorded a call without writes at position 2. */
+    @Test
+    @KnownBug(name = "restore_empties_group_created_by_read", failure = "is_unwritten of the entry")
+    void recognizesAGroupThatAnsweredACallAfterThePositionOfAnEarlierRead() {
+        recognizesAGroupWhosePositionsAreThoseOfReads(2, /* isRefusal= */ false, /* isUnwritten= */ true);
+    }
+
     @ParameterizedTest
     @CsvSource({"0, false, true", "1, true, true", "1, false, false" // Writes, although the hidden entries are as many
     })
@@ -75,6 +84,7 @@ class BackedUpGroupsTest {
         packs.flushPack();
 
         assertThat(BackedUpGroups.markIfUnwritten(repository, entry.build()).getIsUnwritten())
+                .as("is_unwritten of the entry")
                 .isEqualTo(isUnwritten);
     }
 }

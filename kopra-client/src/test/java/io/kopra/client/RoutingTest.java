@@ -27,6 +27,7 @@ import io.kopra.api.proto.Writes;
 import io.kopra.client.CommitOutcome.Committed;
 import io.kopra.client.CommitOutcome.Refused;
 import io.kopra.client.CommitOutcome.Unknown;
+import io.kopra.junit.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -399,6 +400,22 @@ class RoutingTest extends FakeClusterFixture {
                 .isInstanceOfSatisfying(
                         Refused.class,
                         refused -> assertThat(refused.error().getCode()).isEqualTo(ErrorCode.PERMISSION_DENIED));
+    }
+
+    @Test
+    @KnownBug(name = "other_cluster_at_seed_denies_clients", failure = "the commits at the other cluster")
+    void newClientIgnoresTheOnlySeedOfAnotherCluster() {
+        publishShardMap(1, nodes, 0);
+        nodes.forEach(node -> node.shardMap = node.shardMap.toBuilder()
+                .setClusterId(node.equals(home) ? "other" : "own")
+                .build());
+        home.handler = new FakeGroup()::executeRequest;
+        client.close();
+        client = new KopraClient(config);
+
+        assertThat(commitEmptyWrite(TIMEOUT)).isInstanceOf(Committed.class);
+
+        assertThat(home.requests).as("the commits at the other cluster").noneMatch(Request::hasCommit);
     }
 
     @Test

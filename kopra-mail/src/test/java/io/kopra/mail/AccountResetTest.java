@@ -1,18 +1,24 @@
 package io.kopra.mail;
 
+import static io.kopra.mail.AccountKeys.ACCOUNT_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kopra.api.Key;
 import io.kopra.api.KeyRanges;
+import io.kopra.api.Mutations;
 import io.kopra.api.ProcedureRefusedException;
 import io.kopra.api.proto.Row;
+import io.kopra.junit.KnownBug;
 import io.kopra.mail.proto.Account;
+import io.kopra.mail.proto.AccountRow;
 import io.kopra.mail.proto.Change;
 import io.kopra.mail.proto.DeleteRequest;
 import io.kopra.mail.proto.Mail;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +57,23 @@ class AccountResetTest {
             lastUid = deliveries.get(19).getItemId();
             // A restore takes longer than this.
             Thread.sleep(2);
+        }
+    }
+
+    /** Rows that are ahead of the clock leave 1,000 first UIDs for tokens with equal high bits, at any speed of this test. */
+    @Test
+    @KnownBug(name = "mail_uid_ranges_overlap_after_resets", failure = "the first UIDs of the histories")
+    void restoresOfABackupThatIsAheadOfTheClockShareNoUid() {
+        AccountRow account = AccountRow.newBuilder().setChangeCount(1L << 61).build();
+        List<Row> backup = List.of(Mutations.createRow(ACCOUNT_KEY.bytes(), account.toByteString()));
+        Set<Long> firstUids = new HashSet<>();
+        for (long resetToken = 1; resetToken <= 1_001; resetToken++) {
+            replaceRows(backup);
+            group.resetToken = resetToken;
+
+            assertThat(firstUids.add(deliverMessages(1).get(0).getItemId()))
+                    .as("the first UIDs of the histories are distinct")
+                    .isTrue();
         }
     }
 

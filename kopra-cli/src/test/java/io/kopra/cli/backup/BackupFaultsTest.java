@@ -2,6 +2,7 @@ package io.kopra.cli.backup;
 
 import static io.kopra.cli.backup.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.gson.JsonNull;
 import io.kopra.api.Key;
@@ -13,6 +14,7 @@ import io.kopra.cli.Main;
 import io.kopra.client.AdminClient;
 import io.kopra.client.KopraClient;
 import io.kopra.client.config.PemFiles;
+import io.kopra.junit.KnownBug;
 import io.kopra.server.security.Credential;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -123,6 +125,17 @@ class BackupFaultsTest {
         assertThat(cluster.fetchStatus().get("last_backup_age_seconds"))
                 .as("the age of the last backup")
                 .isEqualTo(JsonNull.INSTANCE);
+    }
+
+    @Test
+    @KnownBug(name = "backup_succeeds_on_unmounted_repository", failure = "the bare mount point")
+    void firstCreateRefusesABareMountPoint() throws IOException {
+        putValue(GROUP_ID);
+        Files.createDirectories(root);
+
+        assertThat(catchThrowable(() -> cluster.runBackupCommand(1, "create", repositoryOption)))
+                .as("the refusal of the bare mount point")
+                .isNull();
     }
 
     @Test

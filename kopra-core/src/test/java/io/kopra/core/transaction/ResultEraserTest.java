@@ -21,6 +21,8 @@ import io.kopra.core.proto.Call;
 import io.kopra.core.proto.LastDeletion;
 import io.kopra.core.proto.ResultErasure;
 import io.kopra.core.proto.StoredDeadLetter;
+import io.kopra.core.proto.TransactionRecord;
+import io.kopra.junit.KnownBug;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -80,6 +82,35 @@ class ResultEraserTest {
                                 .setHistoryId(group.getHistoryId(3))
                                 .setError(RequestError.newBuilder().setCode(ErrorCode.PROCEDURE_FAILED))
                                 .build());
+    }
+
+    @Test
+    @KnownBug(name = "erased_flag_missing_after_earlier_restore", failure = "is_result_erased of the resend")
+    void resendShowsAResultThatAnEarlierReleaseHasErasedAndRestored() throws Exception {
+        Call erased = createCall(createProcedureCommit(SUBJECT));
+        group.submitCall(erased);
+        group.submitCall(createCall(createGroupDelete()));
+        group.submitCall(createCall(createProcedureCommit("")));
+        group.restoreBackup(group.createBackup());
+        RestoreChunk.Builder backup = group.createBackup();
+        for (Row.Builder row : backup.getTransactionRowsBuilderList()) {
+            // Earlier releases restored records without the flag.
+            row.setValue(TransactionRecord.parseFrom(row.getValue()).toBuilder()
+                    .clearIsResultErased()
+                    .clearErasedResult()
+                    .build()
+                    .toByteString());
+        }
+        TestGroup target = new TestGroup();
+        target.restoreBackup(backup);
+
+        Response response = target.submitCall(erased);
+
+        assertThat(response.hasError()).isFalse();
+        assertThat(response.getResult()).isEmpty();
+        assertThat(response.getIsResultErased())
+                .as("is_result_erased of the resend")
+                .isTrue();
     }
 
     @ParameterizedTest

@@ -14,7 +14,6 @@ For a deleted group with dead letters it asks each sender's leader whether that 
 | A flag in each delivery that says that its sender is deleted | It misses the usual order: the message arrives, and its sender is deleted later |
 | Discard in a hidden entry | Built first. The simulator's checker refused it: two reads at one position listed different dead letters |
 
-**What remains.** A sender that is written again before the sweep keeps its dead letters. If no live site may store rows, no witness can be promoted, and the entries stay until the full site returns.
-They cannot be dropped: after the loss of one more disk, a majority could then have neither the entries nor rows that contain them.
+**What remains.** A sender that is written again before the sweep keeps its dead letters. [outage_delays_erasure](outage_delays_erasure.md) covers an outage in which no live site may store rows.
 
 **Tests.** `ErasureScenarioTest.trimsTheLogOfAGroupThatWasDeletedEarlyInAnOutage`, `DeadLetterScenarioTest.deletedGroupKeepsADeadLetterOnlyUntilItsSenderIsDeleted`. Both fail without the sweep.

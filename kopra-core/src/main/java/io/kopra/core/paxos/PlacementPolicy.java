@@ -7,6 +7,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.LeaseHolder;
 import io.kopra.core.coordinator.Successors;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.NodeSettings;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
@@ -154,10 +155,20 @@ public final class PlacementPolicy {
         int recentSites = findRecentSites(runtime, voters);
         int rowSites = Placements.getRowSites(placement);
         int candidates = liveSites & topology.getStorageSites() & ~rowSites;
+        if (candidates == 0 && retainsDeletedEntries(replica)) {
+            // A witness-only site already logs every entry since the deletion, so the rows add no value that it lacks.
+            candidates = liveSites & ~rowSites;
+        }
         if (SiteSets.countSites(rowSites & recentSites) < voters.getMajority() && candidates != 0) {
             promotedSites |= SiteSets.of(voters.findNearestSite(topology.getSite(), candidates));
         }
         return promotedSites;
+    }
+
+    /** Below cluster version 3, a joining member of a witness-only site would not copy the rows of its demoted predecessor. */
+    private boolean retainsDeletedEntries(Replica replica) {
+        return replica.getState().getLastDeletion().getLogPosition() > replica.getStablePosition()
+                && runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7);
     }
 
     /** Returns the sites that have been live within the promotion delay. */

@@ -729,7 +729,9 @@ final class CopyPage {
     private boolean mustHoldRows(Group group) {
         Placement placement = group.findLatestState().getPlacement();
         boolean mayBeDemoted = placement.getReplicaChangePosition() > Math.max(1, group.getStablePosition())
-                && SiteSets.contains(topology.getStorageSites(), topology.getSite());
+                && (SiteSets.contains(topology.getStorageSites(), topology.getSite())
+                        // PlacementPolicy promotes a witness-only site only after a deletion.
+                        || group.findLatestState().hasLastDeletion());
         return mayBeDemoted || Placements.isRowSite(placement, topology.getSite()) || holdsLastRows(group, placement);
     }
 

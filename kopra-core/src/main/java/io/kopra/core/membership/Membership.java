@@ -122,7 +122,7 @@ public final class Membership {
         probeRelay = new ProbeRelay(runtime, this::sendMessage);
         branchFence = new BranchFence(runtime, topology, this::sendMapNotice);
         CopyContext context = new CopyContext(
-                runtime, localVoter, batches, replicas, replicaLog, changeLog, rowFetcher, this::sendMessage);
+                runtime, localVoter, batches, replicas, replicaLog, changeLog, rowFetcher, saver, this::sendMessage);
         HeaderCheckpoints checkpoints = new HeaderCheckpoints(topology, replicas);
         cleaner = new ShardCleaner(context, checkpoints, saver, recovered);
         copier = new ShardCopier(context, clocks, cleaner, recovered.copiedJoinEpochs());

@@ -1,5 +1,6 @@
 package io.kopra.core.membership.copy;
 
+import io.kopra.core.fork.ReplicaSaver;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.ChangeLog;
@@ -22,6 +23,7 @@ public record CopyContext(
         ReplicaLog replicaLog,
         ChangeLog changeLog,
         RowFetcher rowFetcher,
+        ReplicaSaver saver,
         MembershipSender sender) {
     Topology topology() {
         return localVoter.topology();

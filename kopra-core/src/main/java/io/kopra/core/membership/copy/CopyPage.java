@@ -1,5 +1,8 @@
 package io.kopra.core.membership.copy;
 
+import java.util.ArrayDeque;
+import io.kopra.core.fork.ReplicaSaver;
+import io.kopra.core.fork.ForkResolver;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
@@ -117,6 +120,24 @@ final class CopyPage {
             }
         }
 
+        /** Returns the header of the highest priority, if it has rows and would reject this replica. */
+        @Nullable
+        GroupHeader findForkWinner() {
+            HistoryPoint ownPoint = getReplica().createHistoryPoint();
+            GroupHeader winner = null;
+            HistoryPoint winnerPoint = ownPoint;
+            for (GroupHeader header : headers) {
+                HistoryPoint point = HistoryPoints.createPoint(header);
+                if (point.getHasRows()
+                        && point.getPosition() > 0
+                        && HistoryPoints.PRIORITY_ORDER.compare(point, winnerPoint) > 0) {
+                    winner = header;
+                    winnerPoint = point;
+                }
+            }
+            return HistoryPoints.areInConflict(winnerPoint, ownPoint) ? winner : null;
+        }
+
         boolean hasListedTail() {
             return findSource(header -> header.getLastPosition() > header.getCommitPosition()) != NO_SOURCE;
         }
@@ -200,6 +221,7 @@ final class CopyPage {
     private final BatchWriter batches;
     private final ReplicaCache replicas;
     private final ReplicaLog replicaLog;
+    private final ReplicaSaver saver;
     private final List<Listing> listings;
     private final Map<String, Group> groups = new LinkedHashMap<>();
     private final Map<String, Long> earlierStablePositions;
@@ -230,6 +252,7 @@ final class CopyPage {
         batches = context.batches();
         replicas = context.replicas();
         replicaLog = context.replicaLog();
+        saver = context.saver();
         this.listings = listings;
         this.earlierStablePositions = earlierStablePositions;
         this.shard = shard;
@@ -371,23 +394,67 @@ final class CopyPage {
             if (isReleased) {
                 return;
             }
+            ArrayDeque<Group> pendingGroups = new ArrayDeque<>();
             for (Replica replica : loaded) {
                 Group group = Objects.requireNonNull(groups.get(replica.getGroupId()));
                 replica.addPin();
                 group.replica = replica;
-                if (isResync && group.isLost) {
-                    commitProvenTail(group);
-                }
-                group.loadedRowsPosition = replica.hasRows() ? replica.getCommitPosition() : 0;
-                if (group.isLost && lacksRows(group)) {
-                    group.retainedHeaders.forEach((index, header) -> group.headers[index] = header);
-                    group.isLost = lacksStableRows(replica.getGroupId(), group);
-                }
-                discardOtherHistory(group);
-                group.ignoreOtherHistories();
+                pendingGroups.add(group);
             }
-            onLoaded.run();
+            compareGroups(pendingGroups, onLoaded);
         });
+    }
+
+    /**
+     * A resync ends each fork that its listings show, as the {@link ForkResolver} would. Otherwise a majority could commit on
+     * the lower side before the first rejection arrives, and lose those commits. A full disk cannot save that side.
+     */
+    private void compareGroups(ArrayDeque<Group> pendingGroups, Runnable onCompared) {
+        while (!isReleased && !pendingGroups.isEmpty()) {
+            Group group = pendingGroups.remove();
+            GroupHeader winner = isResync && !runtime.isDiskFull() ? group.findForkWinner() : null;
+            if (winner != null) {
+                saver.saveReleasedReplica(group.getReplica(), isSaved -> {
+                    if (!isSaved) {
+                        pendingGroups.add(group);
+                    } else if (!isReleased) {
+                        resetLog(group.getReplica(), winner);
+                        compareGroup(group);
+                    }
+                    long delayNanos = isSaved ? 0 : runtime.intervals().getTickNanos();
+                    runtime.timers().scheduleAfter(delayNanos, () -> compareGroups(pendingGroups, onCompared));
+                });
+                return;
+            }
+            compareGroup(group);
+        }
+        if (!isReleased) {
+            onCompared.run();
+        }
+    }
+
+    private void resetLog(Replica replica, GroupHeader winner) {
+        Skip.Builder reset = Skip.newBuilder().setPosition(winner.getStablePosition()).setState(winner.getState());
+        replicaLog.logRecord(replica, GroupRecord.newBuilder().setReset(reset));
+        replicaLog.logMarkIfBehind(replica, Ballots.createMark(winner.getAcceptedBallot(), winner.getLastPosition()));
+    }
+
+    private void compareGroup(Group group) {
+        Replica replica = group.getReplica();
+        if (isResync && group.isLost) {
+            commitProvenTail(group);
+        }
+        group.loadedRowsPosition = replica.hasRows() ? replica.getCommitPosition() : 0;
+        if (group.isLost && lacksRows(group)) {
+            group.retainedHeaders.forEach((index, header) -> group.headers[index] = header);
+            group.isLost = lacksStableRows(replica.getGroupId(), group);
+        }
+        discardOtherHistory(group);
+        group.ignoreOtherHistories();
+        if (isResync && group.isLost) {
+            // The earlier stable position may be from a side of a fork that this replica has left since.
+            group.isLost = group.findRows(group.getStablePosition()) == NO_SOURCE;
+        }
     }
 
     /** Applies the tail through a state that a source has committed. A witness trims such entries, so these may be the last. */

@@ -177,6 +177,14 @@ final class CopyPage {
             return findRows(Math.max(minPosition, getLatestRowsPosition()));
         }
 
+        long getListedPosition() {
+            return Arrays.stream(headers).mapToLong(GroupHeader::getLastPosition).reduce(0, Math::max);
+        }
+
+        Stream<GroupHeader> streamHeadersWithOwn() {
+            return Stream.concat(Arrays.stream(headers), Stream.of(ReplicaCodec.createHeader(getReplica(), 0)));
+        }
+
         long getLatestRowsPosition() {
             return Arrays.stream(headers)
                     .filter(header -> !header.getLacksRows())
@@ -189,7 +197,7 @@ final class CopyPage {
          * entries after it. Without rows, a state is that of the commit position only if its entry is retained.
          */
         Optional<ChosenState> findChosenState(int index) {
-            return Stream.concat(Arrays.stream(headers), Stream.of(ReplicaCodec.createHeader(getReplica(), 0)))
+            return streamHeadersWithOwn()
                     .filter(header -> header.getCommitPosition() > headers[index].getCommitPosition()
                             && header.getCommitPosition() < headers[index].getLastPosition()
                             && (!header.getLacksRows() || header.getStablePosition() < header.getCommitPosition()))
@@ -629,17 +637,35 @@ final class CopyPage {
      */
     private void skipLostEntries(Group group) {
         Replica replica = group.getReplica();
-        long listedPosition = Arrays.stream(group.headers)
-                .mapToLong(GroupHeader::getLastPosition)
-                .reduce(0, Math::max);
-        if (replica.getStablePosition() < replica.getLastPosition()
-                || (replica.getStablePosition() <= listedPosition && mayHoldEffects(group))) {
-            long position = Math.max(listedPosition, replica.getLastPosition()) + 1;
+        long position = chooseRecoveryPosition(group, group.getLatestRowsPosition());
+        if (sharesRecoveries()
+                ? position > replica.getLastPosition()
+                : replica.getStablePosition() < replica.getLastPosition()
+                        || (replica.getStablePosition() <= group.getListedPosition() && mayHoldEffects(group))) {
             Skip.Builder skip = Skip.newBuilder()
                     .setPosition(position)
                     .setState(recordRecovery(replica.getState(), position, group.getLatestRowsPosition()));
             replicaLog.logRecord(replica, GroupRecord.newBuilder().setSkip(skip));
         }
+    }
+
+    /** Returns whether other nodes may recover the same groups at this time, and record that in their states. */
+    private boolean sharesRecoveries() {
+        return isResync && runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7);
+    }
+
+    /**
+     * Returns the position after every log, at which the group continues from the rows of {@code rowsPosition}. If the longest
+     * log ends with that same decision, returns its position, so that the result does not depend on which node lists first.
+     */
+    private long chooseRecoveryPosition(Group group, long rowsPosition) {
+        long lastPosition = Math.max(group.getListedPosition(), group.getReplica().getLastPosition());
+        boolean isDecided = sharesRecoveries()
+                && group.streamHeadersWithOwn()
+                        .map(header -> header.getState().getLastRecovery())
+                        .anyMatch(recovery ->
+                                recovery.getPosition() == lastPosition && recovery.getRowsPosition() == rowsPosition);
+        return isDecided ? lastPosition : lastPosition + 1;
     }
 
     private GroupState recordRecovery(GroupState state, long position, long rowsPosition) {
@@ -655,10 +681,7 @@ final class CopyPage {
         if (!replica.hasRows() || rowsPosition == 0 || group.findRows(rowsPosition + 1) != NO_SOURCE) {
             return;
         }
-        long position = 1
-                + Arrays.stream(group.headers)
-                        .mapToLong(GroupHeader::getLastPosition)
-                        .reduce(replica.getLastPosition(), Math::max);
+        long position = chooseRecoveryPosition(group, rowsPosition);
         GroupState lostState = group.findLatestState();
         boolean isDemoted = !Placements.isRowSite(lostState.getPlacement(), topology.getSite());
         if (isDemoted && isResync) {

@@ -128,7 +128,6 @@ class ExemptLossScenarioTest {
 
     /** Seed 82001311: the forced voters restart after the commit of their reset token, and before they have listed the joiner. */
     @Test
-    @KnownBug(name = "restarted_forced_start_omits_joiner", failure = "the error of the read after the forced start")
     void forcedStartListsTheJoinerAfterARestart() {
         LossScript losses = LossScript.startCluster(2, 2, 2);
         ScriptedCluster script = losses.script();

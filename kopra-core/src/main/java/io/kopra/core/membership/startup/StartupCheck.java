@@ -265,7 +265,7 @@ public final class StartupCheck {
     public void forceStart(List<Integer> awaitedIds) {
         hasUnrecoverableLoss = false;
         isForced = true;
-        if (!isDiskProven && !isFinished && runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)) {
+        if (!isDiskProven && !isFinished) {
             overruledIds.addAll(contradictions.getMemberIds());
             provenLoss = null;
             majorityNanos = Long.MAX_VALUE;

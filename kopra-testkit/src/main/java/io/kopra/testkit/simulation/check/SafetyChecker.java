@@ -317,6 +317,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         checksByGroupId.values().forEach(checks -> checks.consensus.rollBackImage(memberId, lastSequence));
         termChecker.rollBackTerms(machine.getName(), lastSequence);
         changeListChecker.recordLostBatches(memberId, lastSequence);
+        // The next process may repeat an incarnation, also if the member is no source of any shard.
+        grantTracker.removeLostGrants(memberId, 0);
         NavigableMap<Long, ShardMap> maps = Objects.requireNonNull(durableMaps.get(memberId));
         maps.tailMap(lastSequence + 1).clear();
         adoptMap(memberId, Objects.requireNonNull(maps.lastEntry()).getValue(), _ -> true);

@@ -1,5 +1,7 @@
 package io.kopra.testkit.simulation.check;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Maps;
@@ -92,6 +94,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     private final Map<Integer, NavigableMap<Long, ShardMap>> durableMaps = new HashMap<>();
 
     private final BiMap<Integer, Machine> machinesByDiskId = HashBiMap.create();
+    private final Set<Machine> emptyMachines = new HashSet<>();
     private int lastAliasId;
 
     public SafetyChecker(SimulatedCluster cluster, ActionRegistry registry) {
@@ -122,7 +125,10 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     /** A batch does not order its map and its records. A voter's votes count in the older epoch, which is the stricter. */
     @Override
     public void onBatchDurable(Machine machine, long sequence, WalBatch records) {
-        if (sequence == 1) {
+        // An empty node may sync a batch before it has a member id.
+        if (machine.getData().getMemberId() == ShardRecords.NO_MEMBER) {
+            emptyMachines.add(machine);
+        } else if (emptyMachines.remove(machine) || sequence == 1) {
             recordNewDisk(machine);
         }
         int memberId = getDiskId(machine);

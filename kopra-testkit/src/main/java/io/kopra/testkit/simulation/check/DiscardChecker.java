@@ -31,6 +31,14 @@ final class DiscardChecker {
         destroyedNodes.addAll(Sets.difference(collectHeldNodes(replicasBefore), collectHeldNodes(replicasAfter)));
     }
 
+    /** Like {@link #recordDestruction}, for only the entries in the rows at {@code rowsNodes}. */
+    void recordPendingDiscard(
+            Collection<VoterImage> replicasBefore, Collection<VoterImage> replicasAfter, List<HistoryNode> rowsNodes) {
+        Sets.difference(collectHeldNodes(replicasBefore), collectHeldNodes(replicasAfter)).stream()
+                .filter(node -> rowsNodes.stream().anyMatch(node::isPrefixOf))
+                .forEach(destroyedNodes::add);
+    }
+
     /**
      * Returns what cluster version 2 keeps or saves of {@code replicas} after a loss: no uncommitted entries, which any higher ballot
      * overwrites, and only rows if none of those reach {@code stablePosition}.

@@ -1,5 +1,10 @@
 package io.kopra.testkit.simulation.check;
 
+import io.kopra.core.proto.ListedHeader;
+import io.kopra.core.wire.Committed;
+import io.kopra.core.wire.Accepted;
+import io.kopra.core.wire.StableNotice;
+import io.kopra.core.wire.Applied;
 import java.util.HashSet;
 import java.util.Set;
 import com.google.common.collect.BiMap;
@@ -64,7 +69,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             DataOrderChecker dataOrder,
             ResetTokenChecker resetTokens,
             ForkChecker forks,
-            DiscardChecker discards) {}
+            DiscardChecker discards,
+            PendingDiscards pendingDiscards) {}
 
     private record PendingCall(Machine machine, Request request, ResponseChecker.Arrival arrival) {}
 
@@ -135,9 +141,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         List<ShardMap> savedMaps = MembershipHistory.listSavedMaps(records);
         savedMaps.forEach(savedMap -> adoptMap(memberId, savedMap, epochs -> epochs.getVotingEpoch(memberId) == 0));
         for (GroupRecord record : RecordCodec.readRecords(records)) {
-            ConsensusChecker consensus = getChecks(record.getGroupId()).consensus;
-            consensus.saveImage(memberId, sequence);
-            consensus.checkDurableRecord(memberId, record);
+            checkDurableRecord(memberId, sequence, record);
             if (record.hasAccepted()) {
                 changeListChecker.recordDurableAccept(memberId, sequence, record.getGroupId(), record.getAccepted());
                 termChecker.checkAccept(
@@ -157,6 +161,19 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                 checks.consensus.saveImage(memberId, sequence);
                 checks.consensus.dropVoter(memberId);
             }
+        }
+    }
+
+    private void checkDurableRecord(int memberId, long sequence, GroupRecord record) {
+        GroupChecks checks = getChecks(record.getGroupId());
+        checks.consensus.saveImage(memberId, sequence);
+        List<HistoryNode> rowsNodes = checks.pendingDiscards.listReliedOnRows(memberId, record);
+        List<VoterImage> replicasBefore = rowsNodes.isEmpty()
+                ? List.of()
+                : checks.consensus.listReplicas().stream().map(VoterImage::copyImage).toList();
+        checks.consensus.checkDurableRecord(memberId, record);
+        if (!rowsNodes.isEmpty()) {
+            checks.discards.recordPendingDiscard(replicasBefore, checks.consensus.listReplicas(), rowsNodes);
         }
     }
 
@@ -283,6 +300,10 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         replicasBefore.forEach((groupId, replicas) -> {
             GroupChecks checks = getChecks(groupId);
             Map<Integer, VoterImage> replicasAfter = checks.consensus.collectReplicas();
+            VoterImage changed = replicas.get(memberId);
+            if (changed != null && changed.hasRows && !changed.equals(replicasAfter.get(memberId))) {
+                checks.pendingDiscards.recordDestroyedRows(changed.committedNode);
+            }
             if (countsAllDisks && !ShardRecords.isSystemGroup(groupId)) {
                 checks.discards.recordDestruction(
                         replicas.values(),
@@ -388,9 +409,27 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
 
     @Override
     public void onFrameDelivered(Machine receiver, Frame frame) {
-        for (ReplicaMessage message : ReplicaMessage.decodeMessages(frame)) {
-            if (message instanceof Accept accept && frame.getRoute() != Route.TO_RELAY) {
+        if (frame.getRoute() == Route.TO_RELAY) {
+            return;
+        }
+        int receiverId = getDiskId(receiver);
+        for (ReplicaMessage message : expander.listMessages(frame)) {
+            if (message instanceof Accept accept) {
                 changeListChecker.recordDeliveredAccept(frame.getReceiverMemberId(), accept);
+            }
+            long stablePosition = switch (message) {
+                case Accept accept -> accept.stablePosition();
+                case Applied applied -> applied.stablePosition();
+                case StableNotice notice -> notice.stablePosition();
+                case Accepted _, Committed _, ControlMessage _ -> 0;
+            };
+            if (stablePosition > 0) {
+                getChecks(message.groupId()).pendingDiscards.recordStablePosition(receiverId, stablePosition);
+            }
+        }
+        for (NodeMessage message : frame.getNodeMessagesList()) {
+            for (ListedHeader listed : message.getMembership().getCopyReply().getHeaderPage().getHeadersList()) {
+                getChecks(listed.getGroupId()).pendingDiscards.recordListedHeader(receiverId, listed.getHeader());
             }
         }
     }
@@ -447,6 +486,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     @Override
     public void onProcessStopped(Machine machine) {
         grantTracker.recordStop(machine);
+        checksByGroupId.values().forEach(checks -> checks.pendingDiscards.recordStop(getDiskId(machine)));
         changeListChecker.recordStop(machine.getData().getMemberId());
         pendingCalls.values().removeIf(call -> call.machine.equals(machine));
     }
@@ -597,7 +637,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                     dataOrder,
                     new ResetTokenChecker(groupId),
                     new ForkChecker(groupId, tree, consensus::hasPermittedLoss),
-                    new DiscardChecker(groupId, tree));
+                    new DiscardChecker(groupId, tree),
+ new PendingDiscards());
         });
     }
 }

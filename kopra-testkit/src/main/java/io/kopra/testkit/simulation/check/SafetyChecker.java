@@ -157,6 +157,9 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         savedMaps.forEach(savedMap ->
                 durableMaps.computeIfAbsent(memberId, _ -> new TreeMap<>()).put(sequence, savedMap));
         for (int shard : records.getDroppedShardsList()) {
+            if (shard == ShardRecords.computeSystemShard(membership.getLatestMap())) {
+                excuseReleasedMaps(memberId);
+            }
             for (GroupChecks checks : listChecks(shard)) {
                 checks.consensus.saveImage(memberId, sequence);
                 checks.consensus.dropVoter(memberId);
@@ -174,6 +177,21 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         checks.consensus.checkDurableRecord(memberId, record);
         if (!rowsNodes.isEmpty()) {
             checks.discards.recordPendingDiscard(replicasBefore, checks.consensus.listReplicas(), rowsNodes);
+        }
+    }
+
+    /**
+     * Only the sources of the system group count after a loss. {@link #recordDestruction} takes those from the damaged disk's
+     * map, which may still name a member that has left.
+     */
+    private void excuseReleasedMaps(int memberId) {
+        GroupChecks checks = getChecks(ShardRecords.SYSTEM_GROUP_ID);
+        Shard record = getEpochs(ShardRecords.SYSTEM_GROUP_ID).getAdoptedRecord(memberId);
+        if (checks.consensus.hasPermittedLoss()
+                && ShardRecords.streamCopySourceIds(record).noneMatch(id -> id == memberId)) {
+            Map<Integer, VoterImage> replicas = checks.consensus.collectReplicas();
+            checks.discards.recordDestruction(
+                    replicas.values(), Maps.filterKeys(replicas, id -> id != memberId).values());
         }
     }
 

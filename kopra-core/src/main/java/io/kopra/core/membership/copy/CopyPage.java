@@ -928,8 +928,12 @@ final class CopyPage {
             log.logPromiseIfHigher(
                     replica, localVoter.createBallot(replica.getAcceptedBallot().getRound() + 1, 0));
         }
-        if (replica.limitTrimming(group.getStablePosition()) > replica.getStablePosition()) {
-            log.logRecord(replica, GroupRecord.newBuilder().setStablePosition(group.getStablePosition()));
+        // Entries that no listed rows include may be the last copy, whatever another witness has trimmed.
+        long stablePosition = replica.hasRows()
+                ? group.getStablePosition()
+                : Math.min(group.getStablePosition(), group.getLatestRowsPosition());
+        if (replica.limitTrimming(stablePosition) > replica.getStablePosition()) {
+            log.logRecord(replica, GroupRecord.newBuilder().setStablePosition(stablePosition));
         }
         if (lacksRows(group) && isDeferred(group)) {
             if (!replica.isBackfilling()) {

@@ -413,14 +413,11 @@ final class CopyPage {
         });
     }
 
-    /**
-     * A resync ends each fork that its listings show, as the {@link ForkResolver} would. Otherwise a majority could commit on
-     * the lower side before the first rejection arrives, and lose those commits. A full disk cannot save that side.
-     */
+    /** Compares one group at a time, since a replica may first have to be saved and reset. */
     private void compareGroups(ArrayDeque<Group> pendingGroups, Runnable onCompared) {
         while (!isReleased && !pendingGroups.isEmpty()) {
             Group group = pendingGroups.remove();
-            GroupHeader winner = isResync && !runtime.isDiskFull() ? group.findForkWinner() : null;
+            GroupHeader winner = findReplacingHeader(group);
             if (winner != null) {
                 saver.saveReleasedReplica(group.getReplica(), isSaved -> {
                     if (!isSaved) {
@@ -441,6 +438,26 @@ final class CopyPage {
         }
     }
 
+    /**
+     * Returns the header of another history for which the replica must give up its own, or null. A resync ends each listed fork
+     * as the {@link ForkResolver} would, or a majority could commit on the lower side before the first rejection arrives. A learner
+     * must not bring back the side that its site's voter has left, and starts again from the empty header.
+     */
+    private @Nullable GroupHeader findReplacingHeader(Group group) {
+        if (isResync) {
+            // A full disk could not finish the save, and would keep the whole node from starting.
+            return runtime.isDiskFull() ? null : group.findForkWinner();
+        }
+        for (int index = 0; index < listings.size() && passCursors != null; index++) {
+            if (listings.get(index).source().getSite() == topology.getSite()
+                    && HistoryPoints.areInConflict(
+                            HistoryPoints.createPoint(group.headers[index]), group.getReplica().createHistoryPoint())) {
+                return GroupHeader.getDefaultInstance();
+            }
+        }
+        return null;
+    }
+
     private void resetLog(Replica replica, GroupHeader winner) {
         Skip.Builder reset = Skip.newBuilder().setPosition(winner.getStablePosition()).setState(winner.getState());
         replicaLog.logRecord(replica, GroupRecord.newBuilder().setReset(reset));
@@ -457,7 +474,6 @@ final class CopyPage {
             group.retainedHeaders.forEach((index, header) -> group.headers[index] = header);
             group.isLost = lacksStableRows(replica.getGroupId(), group);
         }
-        discardOtherHistory(group);
         group.ignoreOtherHistories();
         if (isResync && group.isLost) {
             // The earlier stable position may be from a side of a fork that this replica has left since.
@@ -477,18 +493,6 @@ final class CopyPage {
                     && header.getState().getHistoryId() != HistoryIds.NONE
                     && replica.getStateAt(position).equals(header.getState())) {
                 replicaLog.logRecord(replica, GroupRecord.newBuilder().setCommitPosition(position));
-            }
-        }
-    }
-
-    /** A learner must not bring back the side of a fork that its site's voter has left. */
-    private void discardOtherHistory(Group group) {
-        Replica replica = group.getReplica();
-        for (int index = 0; index < listings.size() && passCursors != null; index++) {
-            if (listings.get(index).source().getSite() == topology.getSite()
-                    && HistoryPoints.areInConflict(
-                            HistoryPoints.createPoint(group.headers[index]), replica.createHistoryPoint())) {
-                replicaLog.logRecord(replica, GroupRecord.newBuilder().setReset(Skip.getDefaultInstance()));
             }
         }
     }

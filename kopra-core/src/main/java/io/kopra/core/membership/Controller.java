@@ -54,8 +54,8 @@ final class Controller {
     /** Each map goes to every node, so changes wait for this time, and share one. */
     private long nextUpdateNanos;
 
-    /** When a restarted node next tries to read the map; never once it has. */
-    private long restartReadNanos;
+    /** When this node next tries to read the map, after a restart or a commit; never once it has. */
+    private long nextReadNanos;
 
     Controller(
             NodeRuntime runtime,
@@ -68,14 +68,14 @@ final class Controller {
         this.topology = topology;
         this.detector = detector;
         this.store = store;
-        restartReadNanos = localVoter.incarnation() > 1 ? 0 : Long.MAX_VALUE;
+        nextReadNanos = localVoter.incarnation() > 1 ? 0 : Long.MAX_VALUE;
         generationRequests = new GenerationRequests(runtime);
         monitor = new MemberMonitor(runtime, topology, sender);
         absenceHandover = new AbsenceHandover(runtime, topology, monitor);
     }
 
     void runTick() {
-        readMapAfterRestart();
+        readMapIfDue();
         boolean isController = isController();
         detector.setAbsences(absenceHandover.updateAbsences(isController));
         if (!isController) {
@@ -104,16 +104,20 @@ final class Controller {
         needsPlan = false;
     }
 
-    /** The previous process may have committed a map, and stopped before it saved or sent it. */
-    private void readMapAfterRestart() {
-        if (runtime.getNowNanos() >= restartReadNanos
+    /** Called for each commit of the system group. Its proposer may never learn of it, and then publishes no map. */
+    void scheduleRead() {
+        nextReadNanos = runtime.getNowNanos() + runtime.intervals().leaseNanos();
+    }
+
+    /** The previous process may also have committed a map, and stopped before it saved or sent it. */
+    private void readMapIfDue() {
+        if (runtime.getNowNanos() >= nextReadNanos
                 && detector.isHealthy()
                 && topology.getShardMap().getRecoveryMemberId() == ShardRecords.NO_MEMBER) {
-            restartReadNanos = Long.MAX_VALUE;
+            nextReadNanos = Long.MAX_VALUE;
             store.updateMap(UnaryOperator.identity(), error -> {
                 if (error != null) {
-                    restartReadNanos =
-                            runtime.getNowNanos() + runtime.intervals().leaseNanos();
+                    scheduleRead();
                 }
             });
         }

@@ -119,6 +119,11 @@ public final class Membership {
         lastContactNanos = runtime.getNowNanos();
         MapStore store = new MapStore(runtime, topology, messenger, batches, host);
         controller = new Controller(runtime, topology, localVoter, detector, store, this::sendMessage);
+        replicaLog.addCommitListener((replica, _) -> {
+            if (ShardRecords.isSystemGroup(replica.getGroupId())) {
+                controller.scheduleRead();
+            }
+        });
         probeRelay = new ProbeRelay(runtime, this::sendMessage);
         branchFence = new BranchFence(runtime, topology, this::sendMapNotice);
         CopyContext context = new CopyContext(

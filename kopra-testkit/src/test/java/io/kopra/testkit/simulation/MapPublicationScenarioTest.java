@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 class MapPublicationScenarioTest {
     /** Seed 82003977. The witness C forwards its commit, and receives no response. */
     @Test
-    @KnownBug(name = "committed_map_stays_unpublished", failure = "the map version after the commit")
     void nodesAdoptACommittedMapWhoseProposerHasNoResponse() {
         ScriptedCluster script = LossScript.startCluster(1, 1, 1).script();
         MembershipChange.Builder change = MembershipChange.newBuilder().setDeclareRollback(true);

@@ -590,12 +590,20 @@ final class CopyPage {
     private boolean awaitsRowSite(Group group) {
         Placement placement = group.findLatestState().getPlacement();
         return mayAwaitRowSites
-                && keepsDemotedRows(group)
+                && needsPromotion(group)
                 && listings.stream()
                         .anyMatch(listing -> listing.isVoter()
                                 && !listing.page().getIsDiskVerified()
                                 && Placements.isRowSite(
                                         placement, listing.source().getSite()));
+    }
+
+    /** Returns whether this site is no row site, and has later rows than every row site. It may have pulled their last entries. */
+    private boolean needsPromotion(Group group) {
+        Replica replica = group.getReplica();
+        Placement placement = group.findLatestState().getPlacement();
+        return !Placements.isRowSite(placement, topology.getSite())
+                && hasLastRows(group, placement, replica.getCommitPosition());
     }
 
     /** The map that commits a forced start needs the system group, whose row only repeats what the members have saved. */
@@ -687,7 +695,9 @@ final class CopyPage {
         }
         long position = chooseRecoveryPosition(group, rowsPosition);
         GroupState lostState = group.findLatestState();
-        boolean isDemoted = !Placements.isRowSite(lostState.getPlacement(), topology.getSite());
+        boolean isDemoted = isResync
+                ? needsPromotion(group)
+                : !Placements.isRowSite(lostState.getPlacement(), topology.getSite());
         if (isDemoted && isResync) {
             // Forced nodes decide independently, and states with different placements must not share a position.
             position += 1 + topology.getSite();
@@ -831,10 +841,11 @@ final class CopyPage {
 
     /** Returns whether this node resyncs, or joins in a recovery, with rows that no source exceeds, and that no row site equals. */
     private boolean holdsLastRows(Group group, Placement placement) {
-        Replica replica = group.getReplica();
-        long rowsPosition = group.loadedRowsPosition;
-        return (isResync || isRecovering(replica))
-                && replica.hasRows()
+        return (isResync || isRecovering(group.getReplica())) && hasLastRows(group, placement, group.loadedRowsPosition);
+    }
+
+    private boolean hasLastRows(Group group, Placement placement, long rowsPosition) {
+        return group.getReplica().hasRows()
                 && rowsPosition > 0
                 && IntStream.range(0, listings.size()).noneMatch(index -> {
                     GroupHeader header = group.headers[index];

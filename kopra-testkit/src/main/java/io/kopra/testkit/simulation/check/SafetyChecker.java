@@ -244,10 +244,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         int memberId = machine.getData().getMemberId();
         Violation.requireTrue(
                 checksByGroupId.entrySet().stream()
-                        .anyMatch(group -> getEpochs(group.getKey())
-                                        .getAdoptedRecord(memberId)
-                                        .getMemberIdsList()
-                                        .contains(memberId)
+                        .anyMatch(group -> ShardRecords.isStoredBy(getEpochs(group.getKey()).getAdoptedRecord(memberId), machine.getSite(), memberId)
                                 && group.getValue().consensus.lacksStableRows(memberId)),
                 "false data loss",
                 "%s reports lost rows, although a source has the rows of each group in its shards",

@@ -1,5 +1,10 @@
 package io.kopra.testkit.simulation.check;
 
+import io.kopra.core.wire.MapEncoding;
+import io.kopra.core.model.StoredMessages;
+import io.kopra.core.model.MapBranches;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.ShardMap;
 import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
 
 import io.kopra.core.model.ShardRecords;
@@ -103,14 +108,31 @@ final class DurabilityChecker {
 
     /**
      * A forced node votes in the system group before a map gives up the members that it has skipped. Those may return with a
-     * committed map, which then replaces one that nothing has announced.
+     * committed map, which then replaces one that nothing has announced, or one from which the map of {@code node} descends.
      */
     private boolean restoresSkippedMap(HistoryNode node) {
         HistoryNode firstRestored = node.findPrefix(node.findDurablePrefix().position + 1);
         return hasForcedStart
                 && ShardRecords.isSystemGroup(groupId)
                 && firstRestored.isAnnounced
-                && tree.findAnnouncedEnd().isPrefixOf(node);
+                && (tree.findAnnouncedEnd().isPrefixOf(node) || continuesMap(node, tree.getDurableEnd()));
+    }
+
+    private static boolean continuesMap(HistoryNode node, HistoryNode replaced) {
+        ShardMap shardMap = findMap(node);
+        ShardMap replacedMap = findMap(replaced);
+        return shardMap != null && replacedMap != null && MapBranches.descendsFrom(shardMap, replacedMap);
+    }
+
+    /** Returns the map in the only user row of the system group at {@code node}, or null. */
+    private static @Nullable ShardMap findMap(HistoryNode node) {
+        for (HistoryNode writer = node; writer.entry != null; writer = writer.getParent()) {
+            for (Mutation mutation : DecodedEntry.decodeEntry(writer.entry).userMutations()) {
+                return StoredMessages.parseMessage(
+                        ShardMap.parser(), MapEncoding.decompressMap(mutation.getPut().getValue()));
+            }
+        }
+        return null;
     }
 
     /** While a fork is open, shortens the durable path to the part that the log of {@code voter} does not contradict. */

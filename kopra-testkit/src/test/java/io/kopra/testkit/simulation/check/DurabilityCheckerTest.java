@@ -1,5 +1,11 @@
 package io.kopra.testkit.simulation.check;
 
+import io.kopra.core.transaction.RowSpace;
+import io.kopra.core.proto.Effects;
+import io.kopra.api.Mutations;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.ShardMap;
+import com.google.protobuf.ByteString;
 import static io.kopra.testkit.simulation.check.ViolationAssertions.assertViolates;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +29,30 @@ class DurabilityCheckerTest {
         checker.extendDurablePath(lostMap, true);
 
         assertThat(tree.getDurableEnd()).isSameAs(lostMap);
+    }
+
+    /** Seed 91002153. */
+    @Test
+    void letsALostMapReplaceAnAnnouncedOneOnlyIfTheNextMapDescendsFromThat() {
+        checker.recordForcedStart();
+        checker.extendDurablePath(createAnnouncedNode(tree.getRoot(), 9), true);
+        HistoryNode lostMap = createAnnouncedNode(tree.getRoot(), 2);
+        assertViolates("lost commit", () -> checker.extendDurablePath(createAnnouncedNode(lostMap, 3), true));
+
+        checker.extendDurablePath(createAnnouncedNode(lostMap, 10), true);
+
+        assertThat(lostMap.isDurable).isTrue();
+    }
+
+    private static HistoryNode createAnnouncedNode(HistoryNode parent, long mapVersion) {
+        Mutation put = Mutations.createPut(
+                ByteString.copyFromUtf8("map"), ShardMap.newBuilder().setVersion(mapVersion).build().toByteString());
+        Entry entry = Entry.newBuilder()
+                .setEffects(Effects.newBuilder().addMutations(RowSpace.USER.encodeMutation(put)).build().toByteString())
+                .build();
+        HistoryNode node = new HistoryNode(parent, parent.position + 1, entry, parent.state, parent.ballot, 0);
+        node.isAnnounced = true;
+        return node;
     }
 
     private HistoryNode createFirstNode() {

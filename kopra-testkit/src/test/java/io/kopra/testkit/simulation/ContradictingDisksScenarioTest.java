@@ -1,5 +1,8 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.core.model.ClusterVersions;
+import io.kopra.core.model.SupportedVersions;
+import java.util.function.BiPredicate;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -89,8 +92,30 @@ class ContradictingDisksScenarioTest {
         assertThat(List.of(A, B, C)).map(site -> getStatus(site).getMemberId()).containsExactly(1, 2, 3);
     }
 
+    /** Seed 82005958. */
+    @Test
+    void forcedStartOverrulesAContradictionBeforeClusterVersion3() {
+        ScriptedCluster older = ScriptedCluster.startWithBuild(new SupportedVersions(ClusterVersions.RELEASE_0_7 - 1));
+        contradictMembers(older, (senderId, memberId) -> senderId + memberId == 3);
+        older.cluster.getMachines().forEach(machine -> machine.getData().allowLossReport());
+        List.of(A, B).forEach(site -> older.getMachine(site).cutPower().run());
+        older.runFor(5 * LEASE_NANOS);
+        assertThat(Objects.requireNonNull(older.getMachine(A).getStatus()).getWaitingReason())
+                .contains("contradict each other");
+
+        assertThat(older.changeMembership(A, MembershipChange.newBuilder().setForceStart(true))).isNull();
+
+        new MoveScript(older).auditCluster();
+        assertThat(older.getMachine(A).getData().getMemberId()).isOne();
+    }
+
     /** Member 1 and each other one report a run that the other's disk lacks, as if member 1 were from before a restore of all. */
     private void contradictFirstMember() {
+        contradictMembers(script, (senderId, memberId) -> senderId == 1 || memberId == 1);
+    }
+
+    /** {@code pairFilter} gets the ids of a report's sender and of the member that it describes. */
+    private static void contradictMembers(ScriptedCluster script, BiPredicate<Integer, Integer> pairFilter) {
         script.addRule(transmission -> {
             Frame.Builder frame = transmission.getFrame().toBuilder();
             frame.getNodeMessagesBuilderList().stream()
@@ -102,7 +127,7 @@ class ContradictingDisksScenarioTest {
                     .map(message -> message.getHandshakeBuilder()
                             .getProgressReportBuilder()
                             .getRecordBuilder())
-                    .filter(record -> record.getMemberId() == 1 || frame.getSenderMemberId() == 1)
+                    .filter(record -> pairFilter.test(frame.getSenderMemberId(), record.getMemberId()))
                     .forEach(record -> record.setRunId(2));
             transmission.replaceFrame(frame.build());
         });

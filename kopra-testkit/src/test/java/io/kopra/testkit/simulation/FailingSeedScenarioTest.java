@@ -28,6 +28,46 @@ import org.junit.jupiter.api.Test;
 
 /** The schedules of seeds that fail in release 0.6.0. Any change of the protocol gives those seeds other runs. */
 class FailingSeedScenarioTest {
+    /** Seeds 82015510 and 82017240, which failed in the checker. The command makes the empty node sync a batch. */
+    @Test
+    void emptyNodeJoinsAfterTheSelectionOfAMap() {
+        ScriptedCluster script = LossScript.startCluster(1, 1, 1).script();
+        script.commitWrite(A);
+        Runnable heal = script.isolateSites(C);
+        script.getMachine(C).getData().wipeDisks().run();
+        script.runFor(LEASE_NANOS / 2);
+        assertThat(script.changeMembership(C, MembershipChange.newBuilder().setSelectMap(script.getMachine(A).getShardMap())))
+                .isNull();
+
+        heal.run();
+
+        new MoveScript(script).auditCluster();
+    }
+
+    /** Seed 91001722. The learner may have commits that its site's voter has lost. */
+    @Test
+    void learnerSavesItsSideOfAForkBeforeItFollowsItsVoter() {
+        ForkedCluster forked = new ForkedCluster(3);
+        ScriptedCluster script = forked.script;
+        MoveScript moves = new MoveScript(script);
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B));
+        moves.holdCutovers();
+        Machine learner = moves.replaceNode(A);
+        moves.awaitPasses();
+        Runnable heal = forked.forkCluster(
+                () -> {
+                    forked.commitWrite(GROUP_ID, A);
+                    script.runFor(LEASE_NANOS / 2);
+                },
+                () -> script.commitWrites(B, List.of(GROUP_ID), 3));
+        script.getMachine(C).getData().allowLossReport();
+
+        heal.run();
+        script.runFor(30 * LEASE_NANOS);
+
+        assertThat(forked.listCopies(learner)).isNotEmpty();
+    }
+
     /** Seed 52012986. */
     @Test
     void mapChangeThatAForcedNodeHasVotedForSurvivesTheReturnOfTheSkippedNode() {

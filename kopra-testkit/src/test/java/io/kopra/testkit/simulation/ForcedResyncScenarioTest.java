@@ -73,7 +73,7 @@ class ForcedResyncScenarioTest {
         Map<Integer, Long> positionsBySite = observeRecoveryPositions(script);
         script.dropCopyMessages(sent -> sent.sender().getSite() == B
                 ? sent.receiver().getSite() == A && sent.reply().hasHeaderPage() && !positionsBySite.containsKey(B)
-                : sent.sender().getSite() == A && sent.reply().hasChunk() && !positionsBySite.containsKey(A));
+                : sent.sender().getSite() == A && sent.reply().hasChunk() && positionsBySite.keySet().equals(Set.of(B)));
 
         restoreOlderRows.run();
         restoreLastRows.run();
@@ -90,7 +90,7 @@ class ForcedResyncScenarioTest {
         LossScript losses = startWithFullSites(5, A, B, C);
         ScriptedCluster script = losses.script();
         commitStableWrite(losses);
-        Runnable restoreFullSites = backUpSites(losses, A, B, C);
+        Runnable restoreFullSites = backUpSites(losses, A, B, C, D);
         commitStableWrite(losses);
         Runnable deliverRows = script.dropMessages(sent -> sent.body() instanceof Applied);
         new ForkedCluster(script).commitPlacement(GROUP_ID, A, List.of(A, B, D));
@@ -99,7 +99,7 @@ class ForcedResyncScenarioTest {
 
         restoreFullSites.run();
         deliverRows.run();
-        rebootAndForce(losses, A, B, C);
+        rebootAndForce(losses, A, B, C, D);
 
         losses.repairAndAuditCluster();
         assertThat(Set.copyOf(positionsBySite.values())).hasSize(1);
@@ -117,8 +117,9 @@ class ForcedResyncScenarioTest {
         script.runFor(LEASE_NANOS);
         Runnable restartWitness = script.getMachine(D).cutPower();
         restartFullSite.run();
-        script.runUntil(() -> script.describeReplica(GROUP_ID, E).getStablePosition() >= 2);
-        script.runFor(LEASE_NANOS);
+        script.runFor(5 * LEASE_NANOS);
+        losses.rebootMachines(List.of(script.getMachine(E)));
+        assertThat(script.describeReplica(GROUP_ID, E).getStablePosition()).isGreaterThan(1);
 
         restoreFullSites.run();
         restartWitness.run();

@@ -1,5 +1,7 @@
 package io.kopra.testkit.simulation.check;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import io.kopra.core.proto.Frame;
 import static io.kopra.testkit.simulation.check.ViolationAssertions.assertViolates;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,6 +64,13 @@ class LostHistoryCheckTest {
         long getHistoryId() {
             return position == 0 ? 0 : action.id();
         }
+    }
+
+    /** When a process receives the message on which it bases a discard. A restart follows the fault. */
+    enum Delivery {
+        BEFORE_FAULT,
+        BEFORE_RESTART,
+        AFTER_FAULT
     }
 
     private final ActionRegistry registry = new ActionRegistry(_ -> {});
@@ -308,6 +317,52 @@ class LostHistoryCheckTest {
         assertViolates("lost commit", this::installEmptyRows);
     }
 
+    /** Seed 82008557. */
+    @ParameterizedTest
+    @CsvSource({"BEFORE_FAULT, true", "BEFORE_RESTART, false", "AFTER_FAULT, false"})
+    void excusesATrimOnlyIfItsProcessHadTheStablePositionBeforeTheFault(Delivery delivery, boolean isExcused) {
+        learnEntry(3, first);
+
+        destroyRowsAround(delivery, 3, createListing(1, true), () -> List.of(1, 2)
+                .forEach(memberId -> checker.onDisksWiped(getMachine(memberId), WipeCause.FAULT)));
+        syncRecord(3, GroupRecord.newBuilder().setStablePosition(1));
+
+        assertDiscardIsExcused(isExcused);
+    }
+
+    /** Seed 82016422. */
+    @ParameterizedTest
+    @CsvSource({"BEFORE_FAULT, false, true", "BEFORE_FAULT, true, false", "AFTER_FAULT, false, false"})
+    void excusesADropOnlyIfItsProcessHadAListingOfLaterRowsBeforeTheFault(
+            Delivery delivery, boolean lacksRows, boolean isExcused) {
+        learnEntry(3, first);
+        commitState(lost, 1, 3);
+
+        destroyRowsAround(delivery, 2, createListing(2, lacksRows), () -> {
+            List.of(1, 3).forEach(memberId -> checker.onDisksWiped(getMachine(memberId), WipeCause.FAULT));
+            permitLoss(Cause.RECOVERY, Set.of(2));
+        });
+        syncRecord(2, GroupRecord.newBuilder().setDropsRows(true).setSkip(Skip.newBuilder().setPosition(2)));
+
+        assertDiscardIsExcused(isExcused);
+    }
+
+    /** Seed 82003250. */
+    @Test
+    void rejectsTheReleaseOfTheLastRowsOutsideTheSystemGroup() {
+        commitState(lost, 1, 2);
+        rollBackDisks(1);
+        permitLoss(Cause.MAJORITY_ROLLBACK, Set.of(1, 3));
+        ShardMap.Builder shardMap = cluster.getMembership().getLatestMap().toBuilder().setVersion(2);
+        shardMap.getShardsBuilderList().forEach(record -> record.setEpoch(2).setMemberIds(1, 4));
+        syncMetadata(2, StoreKeys.SHARD_MAP, shardMap.build().toByteString());
+
+        checker.onBatchDurable(
+                getMachine(2), ++lastSequence, WalBatch.newBuilder().addAllDroppedShards(List.of(0, 1)).build());
+
+        assertViolates("unsaved commit", checker::checkDiscardedCommits);
+    }
+
     @Test
     void rejectsTheDeletionOfTheLastDiskWithACommit() {
         checker.onDisksWiped(getMachine(1), WipeCause.DELETION);
@@ -385,6 +440,41 @@ class LostHistoryCheckTest {
                 "false fork",
                 () -> new ForkChecker(GROUP_ID, new HistoryTree(_ -> {}), () -> false)
                         .checkSentMessage(1, conflict.build()));
+    }
+
+    private void destroyRowsAround(Delivery delivery, int receiverId, Frame frame, Runnable fault) {
+        if (delivery != Delivery.AFTER_FAULT) {
+            checker.onFrameDelivered(getMachine(receiverId), frame);
+        }
+        fault.run();
+        switch (delivery) {
+            case BEFORE_FAULT -> {}
+            case BEFORE_RESTART -> checker.onProcessStopped(getMachine(receiverId));
+            case AFTER_FAULT -> checker.onFrameDelivered(getMachine(receiverId), frame);
+        }
+    }
+
+    private static Frame createListing(long stablePosition, boolean lacksRows) {
+        Frame.Builder frame = Frame.newBuilder();
+        frame.addNodeMessagesBuilder()
+                .getMembershipBuilder()
+                .getCopyReplyBuilder()
+                .getHeaderPageBuilder()
+                .addHeadersBuilder()
+                .setGroupId(GROUP_ID)
+                .getHeaderBuilder()
+                .setCommitPosition(stablePosition)
+                .setStablePosition(stablePosition)
+                .setLacksRows(lacksRows);
+        return frame.build();
+    }
+
+    private void assertDiscardIsExcused(boolean isExcused) {
+        if (isExcused) {
+            checker.checkDiscardedCommits();
+        } else {
+            assertViolates("unsaved commit", checker::checkDiscardedCommits);
+        }
     }
 
     private void saveCopy(long copyId, State state, SavedCopyRecord.Stage stage) {

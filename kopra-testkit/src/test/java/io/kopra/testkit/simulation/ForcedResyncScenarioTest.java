@@ -1,7 +1,10 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.core.proto.GroupState;
+import java.util.HashSet;
 import io.kopra.core.wire.Applied;
 import java.util.Collections;
+import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -52,10 +55,19 @@ class ForcedResyncScenarioTest {
         Runnable restoreLongerSide = forkByRestore(losses, A);
         Runnable restoreLaggingRows = backUpSites(losses, B);
         commitStableWrite(losses);
+        // C retains the next entry, whose history id shows the fork.
+        Runnable restartLagging = script.getMachine(B).killProcess();
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
 
         restoreLongerSide.run();
         restoreLaggingRows.run();
+        restartLagging.run();
+        // A rejection would need a majority that runs without B.
+        Runnable deliverMessages = script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID));
         rebootAndForce(losses, A, B, C);
+        script.runUntil(script.getMachine(B)::hasSyncWatermark);
+        deliverMessages.run();
 
         losses.repairAndAuditCluster();
         assertThat(script.readCount(GROUP_ID, B)).isEqualTo(5);
@@ -66,25 +78,34 @@ class ForcedResyncScenarioTest {
     void holderOfTheLastRowsAdoptsTheRecoveryPositionOfAPeer() {
         LossScript losses = startWithFullSites(3, A, B);
         ScriptedCluster script = losses.script();
+        // B takes the log from its nearest source, and so loses its rows.
+        script.cluster.getNetwork().setRoundTrip(B, C, ROUND_TRIP_NANOS / 9);
         Runnable restoreOlderRows = backUpSites(losses, B);
         commitStableWrite(losses);
         Runnable restoreLastRows = backUpSites(losses, A);
         commitStableWrite(losses);
-        Map<Integer, Long> positionsBySite = observeRecoveryPositions(script);
-        script.dropCopyMessages(sent -> sent.sender().getSite() == B
-                ? sent.receiver().getSite() == A && sent.reply().hasHeaderPage() && !positionsBySite.containsKey(B)
-                : sent.sender().getSite() == A && sent.reply().hasChunk() && positionsBySite.keySet().equals(Set.of(B)));
+        RecoveryObserver decisions = new RecoveryObserver();
+ script.cluster.addObserver(decisions);
+        script.dropCopyMessages(sent -> sent.request().hasListHeaders()
+                && decisions.decidingSites.contains(sent.sender().getSite())
+                && (sent.sender().getSite() == A
+                        ? !decisions.rowlessSites.contains(B)
+                        : !decisions.decidingSites.contains(A)));
+        script.dropCopyMessages(sent -> sent.sender().getSite() == A
+                && sent.reply().hasChunk()
+                && decisions.rowlessSites.contains(B)
+                && !decisions.positionsBySite.containsKey(A));
 
         restoreOlderRows.run();
         restoreLastRows.run();
         rebootAndForce(losses, A, B);
 
         losses.repairAndAuditCluster();
-        assertThat(positionsBySite.get(A)).isEqualTo(positionsBySite.get(B));
+        assertThat(decisions.positionsBySite.get(A)).isEqualTo(decisions.positionsBySite.get(B));
         assertThat(script.readCount(GROUP_ID, B)).isOne();
     }
 
-    /** Seed 91001940. The lost entries have demoted C, whose rows equal those of the full site A. */
+    /** Seed 91001940. The lost entries have demoted C, whose rows equal those of the full site A. C decides first. */
     @Test
     void demotedSiteRecoversAtThePositionOfAFullSiteWithTheSameRows() {
         LossScript losses = startWithFullSites(5, A, B, C);
@@ -95,14 +116,19 @@ class ForcedResyncScenarioTest {
         Runnable deliverRows = script.dropMessages(sent -> sent.body() instanceof Applied);
         new ForkedCluster(script).commitPlacement(GROUP_ID, A, List.of(A, B, D));
         script.runFor(LEASE_NANOS);
-        Map<Integer, Long> positionsBySite = observeRecoveryPositions(script);
+        RecoveryObserver decisions = new RecoveryObserver();
+ script.cluster.addObserver(decisions);
+        long lastPosition = script.testbed.checker().getChosenPosition(GROUP_ID);
+        script.dropCopyMessages(sent -> sent.sender().getSite() != C && decisions.decidingSites.contains(sent.sender().getSite())
+                && sent.request().hasListHeaders()
+                && !decisions.positionsBySite.containsKey(C));
 
         restoreFullSites.run();
         deliverRows.run();
         rebootAndForce(losses, A, B, C, D);
 
         losses.repairAndAuditCluster();
-        assertThat(Set.copyOf(positionsBySite.values())).hasSize(1);
+        assertThat(decisions.positionsBySite.values()).containsOnly(lastPosition + 1);
     }
 
     /** Seed 91000251. The witness D retains an entry that the witness E has trimmed, and that no rows include. */
@@ -126,7 +152,7 @@ class ForcedResyncScenarioTest {
         rebootAndForce(losses, A, B, C);
 
         losses.repairAndAuditCluster();
-        assertThat(new ForkedCluster(script).readSavedActionIds(GROUP_ID)).isNotEmpty();
+        assertThat(script.readCount(GROUP_ID, A)).isOne();
     }
 
     private static LossScript startWithFullSites(int siteCount, Integer... fullSites) {
@@ -169,20 +195,31 @@ class ForcedResyncScenarioTest {
         machines.forEach(losses::forceStart);
     }
 
-    /** Returns a live map with the position of each site's first record that names a recovery. */
-    private static Map<Integer, Long> observeRecoveryPositions(ScriptedCluster script) {
-        Map<Integer, Long> positionsBySite = new HashMap<>();
-        script.cluster.addObserver(new ClusterObserver() {
-            @Override
-            public void onBatchDurable(Machine machine, long sequence, WalBatch records) {
-                for (GroupRecord record : RecordCodec.readRecords(records)) {
+    private static final class RecoveryObserver implements ClusterObserver {
+        /** The sites whose forced start a map has committed, so that their next resync may give up rows. */
+        final Set<Integer> decidingSites = new HashSet<>();
+
+        final Set<Integer> rowlessSites = new HashSet<>();
+
+        /** The position in each site's first record that names a recovery. */
+        final Map<Integer, Long> positionsBySite = new HashMap<>();
+
+        @Override
+        public void onBatchDurable(Machine machine, long sequence, WalBatch records) {
+            int site = machine.getSite();
+            if (records.getNodeRecord().getResyncBaseline().getAcceptsLostRows()) {
+                decidingSites.add(site);
+            }
+            for (GroupRecord record : RecordCodec.readRecords(records)) {
+                if (record.getGroupId().equals(GROUP_ID)) {
+                    if (record.getDropsRows()) {
+                        rowlessSites.add(site);
+                    }
                     Stream.of(record.getSkip().getState(), record.getInstalledState())
-                            .filter(state -> state.hasLastRecovery() && record.getGroupId().equals(GROUP_ID))
-                            .forEach(state -> positionsBySite.putIfAbsent(
-                                    machine.getSite(), state.getLastRecovery().getPosition()));
+                            .filter(GroupState::hasLastRecovery)
+                            .forEach(state -> positionsBySite.putIfAbsent(site, state.getLastRecovery().getPosition()));
                 }
             }
-        });
-        return positionsBySite;
+        }
     }
 }

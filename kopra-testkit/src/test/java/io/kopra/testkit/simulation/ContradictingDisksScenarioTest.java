@@ -1,8 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.core.model.ClusterVersions;
-import io.kopra.core.model.SupportedVersions;
-import java.util.function.BiPredicate;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -12,12 +9,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeStatus;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.NodeSettings.Timing;
+import io.kopra.core.model.SupportedVersions;
 import io.kopra.core.proto.Frame;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,7 +103,8 @@ class ContradictingDisksScenarioTest {
         assertThat(Objects.requireNonNull(older.getMachine(A).getStatus()).getWaitingReason())
                 .contains("contradict each other");
 
-        assertThat(older.changeMembership(A, MembershipChange.newBuilder().setForceStart(true))).isNull();
+        assertThat(older.changeMembership(A, MembershipChange.newBuilder().setForceStart(true)))
+                .isNull();
 
         new MoveScript(older).auditCluster();
         assertThat(older.getMachine(A).getData().getMemberId()).isOne();

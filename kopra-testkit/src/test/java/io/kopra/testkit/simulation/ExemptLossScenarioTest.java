@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.core.proto.NodeMessage;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.fault.Operator;
 import java.util.List;

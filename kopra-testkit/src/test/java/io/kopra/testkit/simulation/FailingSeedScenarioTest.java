@@ -36,7 +36,10 @@ class FailingSeedScenarioTest {
         Runnable heal = script.isolateSites(C);
         script.getMachine(C).getData().wipeDisks().run();
         script.runFor(LEASE_NANOS / 2);
-        assertThat(script.changeMembership(C, MembershipChange.newBuilder().setSelectMap(script.getMachine(A).getShardMap())))
+        assertThat(script.changeMembership(
+                        C,
+                        MembershipChange.newBuilder()
+                                .setSelectMap(script.getMachine(A).getShardMap())))
                 .isNull();
 
         heal.run();

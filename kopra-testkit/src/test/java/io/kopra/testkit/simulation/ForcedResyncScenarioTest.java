@@ -1,10 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.core.proto.GroupState;
-import java.util.HashSet;
-import io.kopra.core.wire.Applied;
-import java.util.Collections;
-import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -12,14 +7,19 @@ import static io.kopra.testkit.simulation.ScriptedCluster.D;
 import static io.kopra.testkit.simulation.ScriptedCluster.E;
 import static io.kopra.testkit.simulation.ScriptedCluster.GROUP_ID;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
+import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.WalBatch;
+import io.kopra.core.wire.Applied;
 import io.kopra.core.wire.RecordCodec;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.Machine;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,8 +34,8 @@ class ForcedResyncScenarioTest {
         LossScript losses = startWithFullSites(3, A, B, C);
         ScriptedCluster script = losses.script();
         Runnable restoreLongerSide = forkByRestore(losses, C);
-        Runnable deliverMessages = script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID)
-                && (sent.senderSite() == C || sent.receiverSite() == C));
+        Runnable deliverMessages = script.dropMessages(
+                sent -> sent.body().groupId().equals(GROUP_ID) && (sent.senderSite() == C || sent.receiverSite() == C));
 
         restoreLongerSide.run();
         rebootAndForce(losses, A, B, C);
@@ -64,7 +64,8 @@ class ForcedResyncScenarioTest {
         restoreLaggingRows.run();
         restartLagging.run();
         // A rejection would need a majority that runs without B.
-        Runnable deliverMessages = script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID));
+        Runnable deliverMessages =
+                script.dropMessages(sent -> sent.body().groupId().equals(GROUP_ID));
         rebootAndForce(losses, A, B, C);
         script.runUntil(script.getMachine(B)::hasSyncWatermark);
         deliverMessages.run();
@@ -85,7 +86,7 @@ class ForcedResyncScenarioTest {
         Runnable restoreLastRows = backUpSites(losses, A);
         commitStableWrite(losses);
         RecoveryObserver decisions = new RecoveryObserver();
- script.cluster.addObserver(decisions);
+        script.cluster.addObserver(decisions);
         script.dropCopyMessages(sent -> sent.request().hasListHeaders()
                 && decisions.decidingSites.contains(sent.sender().getSite())
                 && (sent.sender().getSite() == A
@@ -117,9 +118,10 @@ class ForcedResyncScenarioTest {
         new ForkedCluster(script).commitPlacement(GROUP_ID, A, List.of(A, B, D));
         script.runFor(LEASE_NANOS);
         RecoveryObserver decisions = new RecoveryObserver();
- script.cluster.addObserver(decisions);
+        script.cluster.addObserver(decisions);
         long lastPosition = script.testbed.checker().getChosenPosition(GROUP_ID);
-        script.dropCopyMessages(sent -> sent.sender().getSite() != C && decisions.decidingSites.contains(sent.sender().getSite())
+        script.dropCopyMessages(sent -> sent.sender().getSite() != C
+                && decisions.decidingSites.contains(sent.sender().getSite())
                 && sent.request().hasListHeaders()
                 && !decisions.positionsBySite.containsKey(C));
 
@@ -217,7 +219,8 @@ class ForcedResyncScenarioTest {
                     }
                     Stream.of(record.getSkip().getState(), record.getInstalledState())
                             .filter(GroupState::hasLastRecovery)
-                            .forEach(state -> positionsBySite.putIfAbsent(site, state.getLastRecovery().getPosition()));
+                            .forEach(state -> positionsBySite.putIfAbsent(
+                                    site, state.getLastRecovery().getPosition()));
                 }
             }
         }

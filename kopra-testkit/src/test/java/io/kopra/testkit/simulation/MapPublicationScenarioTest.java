@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.NodeMessage;
-import io.kopra.junit.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

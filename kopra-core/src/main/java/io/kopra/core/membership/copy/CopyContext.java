@@ -1,10 +1,10 @@
 package io.kopra.core.membership.copy;
 
-import io.kopra.core.fork.ReplicaSaver;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.environment.Lane;
+import io.kopra.core.fork.ReplicaSaver;
 import io.kopra.core.proto.CopyRequest;
 import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.replica.BatchWriter;

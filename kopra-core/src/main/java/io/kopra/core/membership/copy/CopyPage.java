@@ -1,14 +1,13 @@
 package io.kopra.core.membership.copy;
 
-import java.util.ArrayDeque;
-import io.kopra.core.fork.ReplicaSaver;
-import io.kopra.core.fork.ForkResolver;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.Member;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.ChangeLog;
+import io.kopra.core.fork.ForkResolver;
+import io.kopra.core.fork.ReplicaSaver;
 import io.kopra.core.membership.startup.LostRowsPolicy;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.ClusterVersions;
@@ -39,6 +38,7 @@ import io.kopra.core.replica.ReplicaLog;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.EventCounts;
 import io.kopra.core.runtime.NodeRuntime;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -178,7 +178,9 @@ final class CopyPage {
         }
 
         long getListedPosition() {
-            return Arrays.stream(headers).mapToLong(GroupHeader::getLastPosition).reduce(0, Math::max);
+            return Arrays.stream(headers)
+                    .mapToLong(GroupHeader::getLastPosition)
+                    .reduce(0, Math::max);
         }
 
         Stream<GroupHeader> streamHeadersWithOwn() {
@@ -451,7 +453,8 @@ final class CopyPage {
         for (int index = 0; index < listings.size() && passCursors != null; index++) {
             if (listings.get(index).source().getSite() == topology.getSite()
                     && HistoryPoints.areInConflict(
-                            HistoryPoints.createPoint(group.headers[index]), group.getReplica().createHistoryPoint())) {
+                            HistoryPoints.createPoint(group.headers[index]),
+                            group.getReplica().createHistoryPoint())) {
                 return GroupHeader.getDefaultInstance();
             }
         }
@@ -459,7 +462,8 @@ final class CopyPage {
     }
 
     private void resetLog(Replica replica, GroupHeader winner) {
-        Skip.Builder reset = Skip.newBuilder().setPosition(winner.getStablePosition()).setState(winner.getState());
+        Skip.Builder reset =
+                Skip.newBuilder().setPosition(winner.getStablePosition()).setState(winner.getState());
         replicaLog.logRecord(replica, GroupRecord.newBuilder().setReset(reset));
         replicaLog.logMarkIfBehind(replica, Ballots.createMark(winner.getAcceptedBallot(), winner.getLastPosition()));
     }
@@ -671,7 +675,8 @@ final class CopyPage {
      * log ends with that same decision, returns its position, so that the result does not depend on which node lists first.
      */
     private long chooseRecoveryPosition(Group group, long rowsPosition) {
-        long lastPosition = Math.max(group.getListedPosition(), group.getReplica().getLastPosition());
+        long lastPosition =
+                Math.max(group.getListedPosition(), group.getReplica().getLastPosition());
         boolean isDecided = sharesRecoveries()
                 && group.streamHeadersWithOwn()
                         .map(header -> header.getState().getLastRecovery())
@@ -695,9 +700,8 @@ final class CopyPage {
         }
         long position = chooseRecoveryPosition(group, rowsPosition);
         GroupState lostState = group.findLatestState();
-        boolean isDemoted = isResync
-                ? needsPromotion(group)
-                : !Placements.isRowSite(lostState.getPlacement(), topology.getSite());
+        boolean isDemoted =
+                isResync ? needsPromotion(group) : !Placements.isRowSite(lostState.getPlacement(), topology.getSite());
         if (isDemoted && isResync) {
             // Forced nodes decide independently, and states with different placements must not share a position.
             position += 1 + topology.getSite();
@@ -841,7 +845,8 @@ final class CopyPage {
 
     /** Returns whether this node resyncs, or joins in a recovery, with rows that no source exceeds, and that no row site equals. */
     private boolean holdsLastRows(Group group, Placement placement) {
-        return (isResync || isRecovering(group.getReplica())) && hasLastRows(group, placement, group.loadedRowsPosition);
+        return (isResync || isRecovering(group.getReplica()))
+                && hasLastRows(group, placement, group.loadedRowsPosition);
     }
 
     private boolean hasLastRows(Group group, Placement placement, long rowsPosition) {

@@ -138,7 +138,8 @@ public final class GenerationRequester {
                 || (needsRepeatedResync && member != null && member.getGenerationToken() == token)) {
             repeatResync();
         } else if (member != null && member.getGenerationToken() == token) {
-            // A restart repeats an unfinished resync, which must again list the joining members, and may give up more rows.
+            // A restart repeats an unfinished resync, which must again list the joining members, and may give up more
+            // rows.
             peerRecords.saveGenerationNeed(false, peerRecords.needsResetToken() && !topology.isDiskVerified());
             topology.getGenerationGate().setGenerationRequired(false);
         } else if (topology.getGenerationGate().isGenerationRequired()) {

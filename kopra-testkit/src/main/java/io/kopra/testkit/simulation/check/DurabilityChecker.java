@@ -1,14 +1,14 @@
 package io.kopra.testkit.simulation.check;
 
-import io.kopra.core.wire.MapEncoding;
-import io.kopra.core.model.StoredMessages;
-import io.kopra.core.model.MapBranches;
-import io.kopra.api.proto.Mutation;
-import io.kopra.api.proto.ShardMap;
 import static io.kopra.testkit.simulation.cluster.Violation.requireTrue;
 
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Ballot;
+import io.kopra.core.wire.MapEncoding;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -129,7 +129,8 @@ final class DurabilityChecker {
         for (HistoryNode writer = node; writer.entry != null; writer = writer.getParent()) {
             for (Mutation mutation : DecodedEntry.decodeEntry(writer.entry).userMutations()) {
                 return StoredMessages.parseMessage(
-                        ShardMap.parser(), MapEncoding.decompressMap(mutation.getPut().getValue()));
+                        ShardMap.parser(),
+                        MapEncoding.decompressMap(mutation.getPut().getValue()));
             }
         }
         return null;

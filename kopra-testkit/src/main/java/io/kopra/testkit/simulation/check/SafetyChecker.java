@@ -1,12 +1,5 @@
 package io.kopra.testkit.simulation.check;
 
-import io.kopra.core.proto.ListedHeader;
-import io.kopra.core.wire.Committed;
-import io.kopra.core.wire.Accepted;
-import io.kopra.core.wire.StableNotice;
-import io.kopra.core.wire.Applied;
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Maps;
@@ -25,6 +18,7 @@ import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.ListedHeader;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.Placement;
 import io.kopra.core.proto.Route;
@@ -32,9 +26,13 @@ import io.kopra.core.proto.ScrubRecord;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.wire.Accept;
+import io.kopra.core.wire.Accepted;
+import io.kopra.core.wire.Applied;
+import io.kopra.core.wire.Committed;
 import io.kopra.core.wire.ControlMessage;
 import io.kopra.core.wire.RecordCodec;
 import io.kopra.core.wire.ReplicaMessage;
+import io.kopra.core.wire.StableNotice;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MembershipHistory;
@@ -50,10 +48,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -173,7 +173,9 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         List<HistoryNode> rowsNodes = checks.pendingDiscards.listReliedOnRows(memberId, record);
         List<VoterImage> replicasBefore = rowsNodes.isEmpty()
                 ? List.of()
-                : checks.consensus.listReplicas().stream().map(VoterImage::copyImage).toList();
+                : checks.consensus.listReplicas().stream()
+                        .map(VoterImage::copyImage)
+                        .toList();
         checks.consensus.checkDurableRecord(memberId, record);
         if (!rowsNodes.isEmpty()) {
             checks.discards.recordPendingDiscard(replicasBefore, checks.consensus.listReplicas(), rowsNodes);
@@ -191,7 +193,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                 && ShardRecords.streamCopySourceIds(record).noneMatch(id -> id == memberId)) {
             Map<Integer, VoterImage> replicas = checks.consensus.collectReplicas();
             checks.discards.recordDestruction(
-                    replicas.values(), Maps.filterKeys(replicas, id -> id != memberId).values());
+                    replicas.values(),
+                    Maps.filterKeys(replicas, id -> id != memberId).values());
         }
     }
 
@@ -244,7 +247,10 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         int memberId = machine.getData().getMemberId();
         Violation.requireTrue(
                 checksByGroupId.entrySet().stream()
-                        .anyMatch(group -> ShardRecords.isStoredBy(getEpochs(group.getKey()).getAdoptedRecord(memberId), machine.getSite(), memberId)
+                        .anyMatch(group -> ShardRecords.isStoredBy(
+                                        getEpochs(group.getKey()).getAdoptedRecord(memberId),
+                                        machine.getSite(),
+                                        memberId)
                                 && group.getValue().consensus.lacksStableRows(memberId)),
                 "false data loss",
                 "%s reports lost rows, although a source has the rows of each group in its shards",
@@ -443,7 +449,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             }
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {
-            for (ListedHeader listed : message.getMembership().getCopyReply().getHeaderPage().getHeadersList()) {
+            for (ListedHeader listed :
+                    message.getMembership().getCopyReply().getHeaderPage().getHeadersList()) {
                 getChecks(listed.getGroupId()).pendingDiscards.recordListedHeader(receiverId, listed.getHeader());
             }
         }
@@ -653,7 +660,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                     new ResetTokenChecker(groupId),
                     new ForkChecker(groupId, tree, consensus::hasPermittedLoss),
                     new DiscardChecker(groupId, tree),
- new PendingDiscards());
+                    new PendingDiscards());
         });
     }
 }

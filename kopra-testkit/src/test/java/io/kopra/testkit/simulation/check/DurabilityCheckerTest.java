@@ -1,16 +1,16 @@
 package io.kopra.testkit.simulation.check;
 
-import io.kopra.core.transaction.RowSpace;
-import io.kopra.core.proto.Effects;
-import io.kopra.api.Mutations;
-import io.kopra.api.proto.Mutation;
-import io.kopra.api.proto.ShardMap;
-import com.google.protobuf.ByteString;
 import static io.kopra.testkit.simulation.check.ViolationAssertions.assertViolates;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.kopra.api.Mutations;
+import io.kopra.api.proto.Mutation;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.Entry;
+import io.kopra.core.transaction.RowSpace;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -46,9 +46,13 @@ class DurabilityCheckerTest {
 
     private static HistoryNode createAnnouncedNode(HistoryNode parent, long mapVersion) {
         Mutation put = Mutations.createPut(
-                ByteString.copyFromUtf8("map"), ShardMap.newBuilder().setVersion(mapVersion).build().toByteString());
+                ByteString.copyFromUtf8("map"),
+                ShardMap.newBuilder().setVersion(mapVersion).build().toByteString());
         Entry entry = Entry.newBuilder()
-                .setEffects(Effects.newBuilder().addMutations(RowSpace.USER.encodeMutation(put)).build().toByteString())
+                .setEffects(Effects.newBuilder()
+                        .addMutations(RowSpace.USER.encodeMutation(put))
+                        .build()
+                        .toByteString())
                 .build();
         HistoryNode node = new HistoryNode(parent, parent.position + 1, entry, parent.state, parent.ballot, 0);
         node.isAnnounced = true;

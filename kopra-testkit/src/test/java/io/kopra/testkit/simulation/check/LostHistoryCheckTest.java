@@ -1,7 +1,5 @@
 package io.kopra.testkit.simulation.check;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.kopra.core.proto.Frame;
 import static io.kopra.testkit.simulation.check.ViolationAssertions.assertViolates;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +20,7 @@ import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Effects;
 import io.kopra.core.proto.Entry;
+import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupMessage;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.GroupState;
@@ -51,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Feeds the checker invalid histories of three voters after a permitted loss. Members 1 and 2 are the full replicas. */
@@ -323,8 +323,11 @@ class LostHistoryCheckTest {
     void excusesATrimOnlyIfItsProcessHadTheStablePositionBeforeTheFault(Delivery delivery, boolean isExcused) {
         learnEntry(3, first);
 
-        destroyRowsAround(delivery, 3, createListing(1, true), () -> List.of(1, 2)
-                .forEach(memberId -> checker.onDisksWiped(getMachine(memberId), WipeCause.FAULT)));
+        destroyRowsAround(
+                delivery,
+                3,
+                createListing(1, true),
+                () -> List.of(1, 2).forEach(memberId -> checker.onDisksWiped(getMachine(memberId), WipeCause.FAULT)));
         syncRecord(3, GroupRecord.newBuilder().setStablePosition(1));
 
         assertDiscardIsExcused(isExcused);
@@ -342,7 +345,11 @@ class LostHistoryCheckTest {
             List.of(1, 3).forEach(memberId -> checker.onDisksWiped(getMachine(memberId), WipeCause.FAULT));
             permitLoss(Cause.RECOVERY, Set.of(2));
         });
-        syncRecord(2, GroupRecord.newBuilder().setDropsRows(true).setSkip(Skip.newBuilder().setPosition(2)));
+        syncRecord(
+                2,
+                GroupRecord.newBuilder()
+                        .setDropsRows(true)
+                        .setSkip(Skip.newBuilder().setPosition(2)));
 
         assertDiscardIsExcused(isExcused);
     }
@@ -353,12 +360,15 @@ class LostHistoryCheckTest {
         commitState(lost, 1, 2);
         rollBackDisks(1);
         permitLoss(Cause.MAJORITY_ROLLBACK, Set.of(1, 3));
-        ShardMap.Builder shardMap = cluster.getMembership().getLatestMap().toBuilder().setVersion(2);
+        ShardMap.Builder shardMap =
+                cluster.getMembership().getLatestMap().toBuilder().setVersion(2);
         shardMap.getShardsBuilderList().forEach(record -> record.setEpoch(2).setMemberIds(1, 4));
         syncMetadata(2, StoreKeys.SHARD_MAP, shardMap.build().toByteString());
 
         checker.onBatchDurable(
-                getMachine(2), ++lastSequence, WalBatch.newBuilder().addAllDroppedShards(List.of(0, 1)).build());
+                getMachine(2),
+                ++lastSequence,
+                WalBatch.newBuilder().addAllDroppedShards(List.of(0, 1)).build());
 
         assertViolates("unsaved commit", checker::checkDiscardedCommits);
     }

@@ -166,7 +166,8 @@ class PlacementForkScenarioTest {
                 .orElseThrow();
         int homeSite = fullSites.charAt(0) - 'a';
         commitPlacement(script, homeSite, fullSites);
-        script.runFor(5 * LEASE_NANOS);
+        // If a site has missed that entry, the leader's last notice about it would tell A of the next writes.
+        script.runFor(20 * LEASE_NANOS);
         script.commitWrite(homeSite);
         script.commitWrite(homeSite);
         script.runFor(5 * LEASE_NANOS);

@@ -31,6 +31,7 @@ public final class ClusterControl {
 
     /** {@code timeout} applies to each request. {@code shardMap} may be outdated. */
     public ClusterControl(AdminClient admin, ShardMap shardMap, Duration timeout) {
+        admin.requireCluster(shardMap.getClusterId());
         this.admin = admin;
         this.shardMap = shardMap;
         this.timeout = timeout;

@@ -53,11 +53,20 @@ public final class AdminClient implements AutoCloseable {
     private final ClientConfig config;
     private final ChannelFactory channelFactory;
     private final Map<String, NodeChannel> channelsByAddress = new HashMap<>();
+    private final ExpectedCluster expectedCluster = new ExpectedCluster();
 
     public AdminClient(ClientConfig config) {
         this.config = config;
         this.channelFactory = new ChannelFactory(
                 config, "kopra-admin", Math.min(Runtime.getRuntime().availableProcessors(), MAX_THREADS));
+    }
+
+    /**
+     * Makes each later call to a node of another cluster fail with {@code UNAVAILABLE}. It has no effect once the client
+     * has a cluster, which is also that of the first map from the seeds.
+     */
+    public void requireCluster(String clusterId) {
+        expectedCluster.setClusterId(clusterId);
     }
 
     /**
@@ -100,7 +109,10 @@ public final class AdminClient implements AutoCloseable {
             }
             return null;
         });
-        return firstAnswer;
+        return firstAnswer.thenApply(shardMap -> {
+            requireCluster(shardMap.getClusterId());
+            return shardMap;
+        });
     }
 
     /** The first member of a node may be empty while the others have the map. If none has, the failure is that of the first. */
@@ -176,6 +188,11 @@ public final class AdminClient implements AutoCloseable {
         StreamObserver<R> observer = new StreamObserver<>() {
             @Override
             public void onNext(R response) {
+                KopraException mismatch = expectedCluster.findMismatch(channelFactory.describeNode(address), response);
+                if (mismatch != null) {
+                    result.completeExceptionally(mismatch);
+                    return;
+                }
                 if (response instanceof ShardMap shardMap) {
                     channelFactory.getRevokedKeys().adoptShardMap(shardMap);
                 }
@@ -189,14 +206,17 @@ public final class AdminClient implements AutoCloseable {
                         || (status.getCode() == Status.Code.UNAVAILABLE && status.getCause() != null)) {
                     discardChannel(address, channel);
                 }
-                result.completeExceptionally(convertStatus(address, status));
+                result.completeExceptionally(Objects.requireNonNullElseGet(
+                        expectedCluster.findMismatch(channelFactory.describeNode(address), failure),
+                        () -> convertStatus(address, status)));
             }
 
             @Override
             public void onCompleted() {}
         };
         var unused = channel.awaitChannel(timeout)
-                .thenAccept(chosen -> ClientCalls.asyncUnaryCall(chosen.newCall(method, options), request, observer))
+                .thenAccept(chosen -> ClientCalls.asyncUnaryCall(
+                        expectedCluster.addHeader(chosen).newCall(method, options), request, observer))
                 .exceptionally(failure -> {
                     observer.onError(
                             unwrapFailure(failure) instanceof TimeoutException

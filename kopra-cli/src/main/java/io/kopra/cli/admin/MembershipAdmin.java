@@ -188,14 +188,8 @@ public final class MembershipAdmin {
 
     /** Returns the name and address of each member of the node at {@code address}, which must be empty or already a member of this cluster. */
     public List<Member> fetchNewMembers(View view, String address) throws InterruptedException {
+        admin.requireCluster(view.shardMap().getClusterId());
         NodeStatus status = awaitStatus(address);
-        if (status.getState() != NodeState.EMPTY
-                && !status.getClusterId().equals(view.shardMap().getClusterId())) {
-            throw new CommandException(
-                    "CLUSTER_MISMATCH",
-                    "Node %s at %s belongs to cluster %s"
-                            .formatted(status.getNodeName(), address, status.getClusterId()));
-        }
         requireOwnAddress(status, address);
         List<Member> members = new ArrayList<>();
         members.add(Member.newBuilder()
@@ -215,6 +209,9 @@ public final class MembershipAdmin {
             try {
                 return awaitCall(admin.getStatus(address, timeout));
             } catch (KopraException e) {
+                if (e.getError().getIsFromOtherCluster()) {
+                    throw new CommandException("CLUSTER_MISMATCH", e.getError().getMessage());
+                }
                 if (e.getCode() != ErrorCode.UNAVAILABLE || System.nanoTime() - lastAttemptNanos >= 0) {
                     throw e;
                 }

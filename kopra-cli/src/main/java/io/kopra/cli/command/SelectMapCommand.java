@@ -40,6 +40,7 @@ final class SelectMapCommand implements KopraCommand {
         try (AdminClient client = connection.openAdminClient()) {
             MembershipAdmin admin = new MembershipAdmin(client, connection.getTimeout());
             ShardMap selected = admin.fetchShardMap(address);
+            client.requireCluster(selected.getClusterId());
             List<String> addresses = admin.listConflictingAddresses(selected);
             if (addresses.isEmpty()) {
                 return CommandResult.createSuccess(

@@ -1,5 +1,6 @@
 package io.kopra.client.config;
 
+import io.grpc.Metadata;
 import io.grpc.netty.NettyChannelBuilder;
 import io.kopra.api.Limits;
 import io.netty.channel.EventLoopGroup;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class Channels {
     /** Allows 180 MB/s on a link with a round trip of 90 ms. */
     public static final int FLOW_CONTROL_WINDOW_BYTES = 16 << 20;
+
+    /** In an admin call, the cluster that it is meant for, if not empty. In the trailers of its refusal, the node's own. */
+    public static final Metadata.Key<String> CLUSTER_ID_HEADER =
+            Metadata.Key.of("kopra-cluster-id", Metadata.ASCII_STRING_MARSHALLER);
 
     /** The minimum that gRPC allows. A connection that then answers no ping for 20 s is closed. */
     private static final int KEEPALIVE_SECONDS = 10;

@@ -2,6 +2,7 @@ package io.kopra.server.rpc;
 
 import static io.kopra.server.rpc.GrpcConnections.requireRole;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.protobuf.Empty;
 import io.grpc.BindableService;
@@ -143,12 +144,20 @@ public final class RpcServer {
                 .scheduleWithFixedDelay(evictor::checkConnections, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
     }
 
-    /** An admin call acts on one node, so no other node may answer it. */
+    /** An admin call acts on one node of one cluster, so no other node may answer it. */
     private static ServerServiceDefinition bindAdminService(Services services) {
         return ServerInterceptors.intercept(services.admin(), new AdminAuditLog(), new ServerInterceptor() {
             @Override
             public <Q, R> ServerCall.Listener<Q> interceptCall(
                     ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+                String expectedId = Strings.nullToEmpty(headers.get(Channels.CLUSTER_ID_HEADER));
+                String ownId = services.kopra().getShardMap().getClusterId();
+                if (!expectedId.isEmpty() && !ownId.isEmpty() && !ownId.equals(expectedId)) {
+                    Metadata trailers = new Metadata();
+                    trailers.put(Channels.CLUSTER_ID_HEADER, ownId);
+                    call.close(Status.UNAVAILABLE.withDescription("The node belongs to cluster " + ownId), trailers);
+                    return new ServerCall.Listener<>() {};
+                }
                 String refusal = services.findMisdirection(call.getAuthority());
                 if (refusal == null) {
                     return next.startCall(call, headers);

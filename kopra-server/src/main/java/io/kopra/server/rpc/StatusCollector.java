@@ -77,6 +77,7 @@ public final class StatusCollector {
                 Duration.ofMillis(Math.min(Integer.toUnsignedLong(request.getTimeoutMillis()), MAX_TIMEOUT_MILLIS));
         CollectStatusesResponse.Builder response = CollectStatusesResponse.newBuilder();
         try (AdminClient admin = new AdminClient(clientConfig)) {
+            admin.requireCluster(shardMapReader.get().getClusterId());
             for (NodeResult<NodeStatus> result :
                     admin.callMembers(members, address -> admin.getStatus(address, timeout))) {
                 if (result.value() != null) {

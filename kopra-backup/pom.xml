@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.kopra</groupId>
     <artifactId>kopra</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>kopra-backup</artifactId>
   <description>Backup and restore, as a client of the cluster</description>

@@ -14,7 +14,7 @@ A staging folder is an ordinary folder, and a claim is an expiring field of a ro
 
 **Rejected.**
 - Deleting the originals first, with a queued message that shows the copies. The staging folder would then hold the only copy, and could never be collected by age.
-- Deleting claimed originals without a check of the rights. That avoids a duplicate after a revocation, but changes a folder after the revocation was acknowledged.
+- Deleting claimed originals without a check of the rights. That avoids a duplicate after a revocation, but changes a folder after the revocation was acknowledged. [The revocation now waits](revocation_during_move_leaves_both_copies.md).
 
 **Other places.** The undo of a COPY of over 1,000 messages inside one account had the same window. Its commit now keeps a copy that holds the last reference to its content.
 

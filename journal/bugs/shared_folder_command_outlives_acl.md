@@ -9,7 +9,7 @@ A user with only `lri` stored `\Deleted` and keywords, and one with only `l` rea
 
 **Fix.** `AccountGroup` puts the caller in `AccountCall.grantee`, and the procedure derives the required rights from the action. SETACL and SETMETADATA check them in their transactions. `Acls` and `FolderRights` are the one implementation, also behind James's checks.
 The procedure omits the flags that the caller may not set, and copies the parent's ACL when it creates a folder. Such a folder has no `Grant` row, so LIST scans the folders of each owner that has one.
-A transfer between accounts checks each side in that side's commit. If the deletion of the originals is refused for a right, the copies are deleted.
+A transfer between accounts checks each side in that side's commit. For the deletion of a MOVE's originals, [that is its claim](revocation_during_move_leaves_both_copies.md).
 
 **Rejected.**
 - The expected ACL in each reference. Any unrelated SETACL would have refused the command.

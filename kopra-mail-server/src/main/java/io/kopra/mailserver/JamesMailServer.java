@@ -2,6 +2,7 @@ package io.kopra.mailserver;
 
 import com.google.common.collect.Maps;
 import io.kopra.client.KopraClient;
+import io.kopra.mailserver.account.CleanupCalls;
 import io.kopra.mailserver.account.SessionAccounts;
 import io.kopra.mailserver.imap.ImapConnection;
 import io.kopra.mailserver.james.KopraMailboxManager;
@@ -34,10 +35,11 @@ public final class JamesMailServer implements MailServer.Provider {
         UsersFile users = new UsersFile(options.usersFile(), options.storage().groupPrefix());
         RunningServer server = new RunningServer(
                 new LinkedHashMap<>(),
-                Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory()));
+                Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory()),
+                new CleanupCalls(client, options.storage()));
         SSLContext tlsContext = options.tls() == null ? null : createTlsContext(options.tls(), server.scheduler());
         Listener.Handler imapHandler = connection -> {
-            try (SessionAccounts accounts = new SessionAccounts(client, options.storage())) {
+            try (SessionAccounts accounts = new SessionAccounts(client, options.storage(), server.cleanupCalls())) {
                 UsersFile.Login login = users.createLogin();
                 new ImapConnection(
                                 connection,
@@ -49,9 +51,11 @@ public final class JamesMailServer implements MailServer.Provider {
         };
         LmtpProtocol lmtp = new LmtpProtocol(
                 users,
-                address -> new SessionAccounts(client, options.storage()).hasAccount(address),
+                address -> new SessionAccounts(client, options.storage(), server.cleanupCalls()).hasAccount(address),
                 () -> KopraMailboxManager.createManager(
-                        new SessionAccounts(client, options.storage()), users::getAddresses, users.createLogin()));
+                        new SessionAccounts(client, options.storage(), server.cleanupCalls()),
+                        users::getAddresses,
+                        users.createLogin()));
         try {
             server.listeners().put("imap", Listener.startListener(options.imapAddress(), tlsContext, imapHandler));
             if (options.imapsAddress() != null) {
@@ -77,7 +81,8 @@ public final class JamesMailServer implements MailServer.Provider {
         return credentials.createContext();
     }
 
-    private record RunningServer(Map<String, Listener> listeners, ScheduledExecutorService scheduler)
+    private record RunningServer(
+            Map<String, Listener> listeners, ScheduledExecutorService scheduler, CleanupCalls cleanupCalls)
             implements MailServer {
         @Override
         public Map<String, InetSocketAddress> getAddresses() {
@@ -88,6 +93,7 @@ public final class JamesMailServer implements MailServer.Provider {
         public void close() {
             listeners.values().forEach(Listener::close);
             scheduler.shutdownNow();
+            cleanupCalls.close();
         }
     }
 }

@@ -77,6 +77,7 @@ class AclTest extends ServerFixture {
         assertMessageCounts(1, 0);
     }
 
+    /** The MOVE stalls until the SETACL has stopped waiting for its claim. */
     @Test
     void moveDeletesNoOriginalAfterARevocation() throws IOException {
         selectSharedFolder(ALL_RIGHTS);
@@ -96,6 +97,20 @@ class AclTest extends ServerFixture {
 
         assertThat(bob.runImap("MOVE 1 INBOX")).as("the response to the MOVE").startsWith("t NO [NOPERM]");
         assertMessageCounts(1, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SELECT, lr, ''",
+        "SELECT, lrs, \\Seen",
+        "SELECT, lrt, \\Deleted",
+        "SELECT, lrw, \\Answered \\Draft \\Flagged x \\*",
+        "SELECT, lrstw, \\Answered \\Deleted \\Draft \\Flagged \\Seen x \\*",
+        "EXAMINE, lrstw, ''"
+    })
+    void permanentFlagsReflectTheRights(String command, String rights, String expectedFlags) throws IOException {
+        alice.requireOk("SETACL Team " + BOB + " " + rights);
+        assertThat(bob.requireOk(command + " " + SHARED)).contains("[PERMANENTFLAGS (" + expectedFlags + ")]");
     }
 
     @Test

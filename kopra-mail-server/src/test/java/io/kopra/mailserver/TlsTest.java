@@ -14,8 +14,10 @@ import io.kopra.server.security.CertificateAuthority;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.security.KeyPairGenerator;
 import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.Base64;
@@ -103,6 +105,15 @@ class TlsTest extends ServerFixture {
         assertThatThrownBy(
                         () -> startServer(new MailServerOptions(usersFile, LOOPBACK, null, LOOPBACK, options, storage)))
                 .hasMessageContaining("does not match the key");
+    }
+
+    @Test
+    void errorForAnEd25519KeyNamesTheSupportedTypes() throws Exception {
+        Path keyFile = directory.resolve("ed25519.key");
+        PemFiles.writePrivateKey(
+                keyFile,
+                KeyPairGenerator.getInstance("Ed25519").generateKeyPair().getPrivate());
+        assertThatThrownBy(() -> PemFiles.readPrivateKey(keyFile)).hasMessageContaining("of type RSA or EC");
     }
 
     private Certificate[] readChain(Listener listener) throws Exception {

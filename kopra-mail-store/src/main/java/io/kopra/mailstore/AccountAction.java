@@ -20,6 +20,7 @@ import io.kopra.mailstore.proto.AccountResult;
 import io.kopra.mailstore.proto.Annotation;
 import io.kopra.mailstore.proto.AppendMessage;
 import io.kopra.mailstore.proto.CopyMessages;
+import io.kopra.mailstore.proto.ExpungeMessages;
 import io.kopra.mailstore.proto.Folder;
 import io.kopra.mailstore.proto.FolderPath;
 import io.kopra.mailstore.proto.FolderReference;
@@ -75,15 +76,7 @@ final class AccountAction {
                         FolderRights.computeRequiredRights(call.getStoreFlags()),
                         folder -> storeFlags(folder, call.getStoreFlags()));
             case COPY_MESSAGES -> copyMessages(call.getCopyMessages());
-            case EXPUNGE_MESSAGES -> {
-                boolean requiresDeletedFlag = call.getExpungeMessages().getRequiresDeletedFlag();
-                updateFolder(
-                        requiresDeletedFlag ? FolderRights.EXPUNGE : FolderRights.REMOVE_MESSAGES,
-                        folder -> expungeMessages(
-                                folder,
-                                call.getUidsList(),
-                                requiresDeletedFlag ? UidBlock::getDeleted : UidBlock::getPresent));
-            }
+            case EXPUNGE_MESSAGES -> runExpunge(call.getExpungeMessages());
             case CLAIM_MESSAGES ->
                 updateFolder(
                         FolderRights.READ + FolderRights.REMOVE_MESSAGES,
@@ -195,7 +188,7 @@ final class AccountAction {
             if (!store.hasUnchangedSince() || change.getBefore().getModSeq() <= store.getUnchangedSince()) {
                 change.setAfter(folder.storeFlags(change.getBefore(), store));
                 if (change.getAfter().getModSeq() != change.getBefore().getModSeq()) {
-                    requireUnclaimed(change.getBefore());
+                    requireUnclaimed(folder, change.getBefore());
                 }
             }
             return true;
@@ -203,6 +196,9 @@ final class AccountAction {
     }
 
     private void copyMessages(CopyMessages copy) {
+        if (copy.getDeadlineMillis() != 0 && call.getWallMillis() >= copy.getDeadlineMillis()) {
+            throw Refusal.CLAIM_EXPIRED.createException("The MOVE has exceeded the deadline of its claim");
+        }
         FolderUpdate source = openFolder(
                 call.getFolder(), FolderRights.READ + (copy.getIsMove() ? FolderRights.REMOVE_MESSAGES : ""));
         if (copy.getCreatesTarget()) {
@@ -221,7 +217,7 @@ final class AccountAction {
                     .build();
             change.setAfter(target.addMessage(rights.removeForbiddenFlags(targetRow, template), call.getWallMillis()));
             if (copy.getIsMove()) {
-                requireUnclaimed(change.getBefore());
+                requireUnclaimed(source, change.getBefore());
                 source.removeMessage(change.getBefore());
             } else {
                 Contents.addReferences(transaction, change.getBefore(), 1);
@@ -242,8 +238,25 @@ final class AccountAction {
         }
     }
 
+    private void runExpunge(ExpungeMessages expunge) {
+        FolderUpdate folder = account.openFolder(call.getFolder());
+        boolean requiresDeletedFlag = expunge.getRequiresDeletedFlag();
+        // The commit of a claim has checked the rights.
+        if (!folder.removeClaim(expunge.getTransferId())) {
+            rights.requireRights(
+                    folder.getFolder(), requiresDeletedFlag ? FolderRights.EXPUNGE : FolderRights.REMOVE_MESSAGES);
+            result.setHasLostClaim(expunge.getTransferId() != 0);
+        }
+        expungeMessages(folder, call.getUidsList(), requiresDeletedFlag ? UidBlock::getDeleted : UidBlock::getPresent);
+        result.setFolder(folder.getFolder());
+    }
+
     private void expungeMessages(FolderUpdate folder, List<UidInterval> uids, Function<UidBlock, ByteString> bitmap) {
         changeBatch(folder, uids, bitmap, change -> {
+            long transferId = call.getExpungeMessages().getTransferId();
+            if (transferId != 0 && change.getBefore().getMoveClaim().getTransferId() != transferId) {
+                return false;
+            }
             if (call.getExpungeMessages().getKeepsLastCopy()
                     && Contents.countReferences(transaction, change.getBefore()) == 1) {
                 return false;
@@ -255,10 +268,15 @@ final class AccountAction {
     }
 
     private void claimMessages(FolderUpdate folder, MoveClaim claim) {
+        if (claim.getExpiryMillis() != 0) {
+            folder.addClaim(claim, call.getWallMillis());
+        } else {
+            folder.removeClaim(claim.getTransferId());
+        }
         changeBatch(folder, call.getUidsList(), UidBlock::getPresent, change -> {
             StoredMessage.Builder message = change.getBefore().toBuilder();
             if (claim.getExpiryMillis() != 0) {
-                requireUnclaimed(change.getBefore());
+                requireUnclaimed(folder, change.getBefore());
                 message.setMoveClaim(claim);
             } else if (message.getMoveClaim().getTransferId() == claim.getTransferId()) {
                 message.clearMoveClaim();
@@ -268,11 +286,13 @@ final class AccountAction {
         });
     }
 
-    private void requireUnclaimed(StoredMessage message) {
+    /** Removes an expired claim from {@code folder}, so that its transfer detects the conflict. */
+    private void requireUnclaimed(FolderUpdate folder, StoredMessage message) {
         if (message.getMoveClaim().getExpiryMillis() > call.getWallMillis()) {
             throw Refusal.MESSAGE_CLAIMED.createException(
                     "Another session is moving the message with UID " + message.getUid());
         }
+        folder.removeClaim(message.getMoveClaim().getTransferId());
     }
 
     /** Passes {@code action} a change with {@code before} for each of the first messages in {@code uids} and {@code bitmap}. The result omits a change for which it returns false. */

@@ -24,9 +24,9 @@ public record FolderRights(String grantee) {
     public static final String ADMINISTER = "a";
 
     public static final String LOOKUP = "l";
-    private static final String WRITE_FLAGS = "w";
+    public static final String WRITE_FLAGS = "w";
     private static final String CREATE_FOLDER = "k";
-    private static final String WRITE_DELETED = "t";
+    public static final String WRITE_DELETED = "t";
 
     /** Of the removal of a message that need not have {@code \Deleted}. */
     public static final String REMOVE_MESSAGES = WRITE_DELETED + EXPUNGE;

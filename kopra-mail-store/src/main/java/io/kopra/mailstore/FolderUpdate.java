@@ -5,6 +5,7 @@ import io.kopra.api.Transaction;
 import io.kopra.mailstore.proto.Account;
 import io.kopra.mailstore.proto.Folder;
 import io.kopra.mailstore.proto.FolderPath;
+import io.kopra.mailstore.proto.MoveClaim;
 import io.kopra.mailstore.proto.StoreFlags;
 import io.kopra.mailstore.proto.StoredMessage;
 import io.kopra.mailstore.proto.UidBlock;
@@ -51,6 +52,23 @@ final class FolderUpdate {
         folder.setPath(path).setUidValidity(uidValidity);
     }
 
+    /** Also removes the claims that have expired at {@code wallMillis}, which bounds those of failed servers. */
+    void addClaim(MoveClaim claim, long wallMillis) {
+        storedFolder.getClaimExpiryMillisMap().forEach((transferId, expiryMillis) -> {
+            if (expiryMillis <= wallMillis) {
+                folder.removeClaimExpiryMillis(transferId);
+            }
+        });
+        folder.putClaimExpiryMillis(claim.getTransferId(), claim.getExpiryMillis());
+    }
+
+    /** Returns whether the folder had a claim of {@code transferId}. */
+    boolean removeClaim(long transferId) {
+        boolean hadClaim = folder.containsClaimExpiryMillis(transferId);
+        folder.removeClaimExpiryMillis(transferId);
+        return hadClaim;
+    }
+
     /** Stores {@code template} under the next UID. */
     StoredMessage addMessage(StoredMessage template, long wallMillis) {
         folder.setLastUid(folder.getLastUid() + 1);
@@ -81,6 +99,7 @@ final class FolderUpdate {
         }
         StoredMessage updated = message.toBuilder()
                 .setModSeq(modSeq)
+                .clearMoveClaim()
                 .clearFlags()
                 .addAllFlags(newFlags)
                 .build();

@@ -19,6 +19,9 @@ public enum Refusal {
 
     /** A MOVE to another account has claimed one of the messages. */
     MESSAGE_CLAIMED,
+
+    /** A MOVE to another account has exceeded the duration of its claim. */
+    CLAIM_EXPIRED,
     /** A new UIDVALIDITY needs the group's token in {@code observed_reset_token}, and a later {@code wall_millis}. */
     TOO_EARLY;
 

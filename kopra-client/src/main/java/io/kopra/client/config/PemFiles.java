@@ -50,7 +50,8 @@ public final class PemFiles {
         try (InputStream input = openFile(file, "Key")) {
             return CertificateUtils.getPrivateKey(input);
         } catch (GeneralSecurityException | IllegalArgumentException e) {
-            throw new IOException("Key file " + file + " is not an unencrypted PKCS #8 key: " + e.getMessage(), e);
+            throw new IOException(
+                    "Key file " + file + " is not an unencrypted PKCS #8 key of type RSA or EC: " + e.getMessage(), e);
         }
     }
 

@@ -49,14 +49,15 @@ public final class AccountGroup implements ReadTransaction {
     private static final Logger LOGGER = Logger.getLogger(AccountGroup.class.getName());
 
     /** A claim ends after two commits, unless its server has failed. */
-    private static final int MAX_CLAIM_RETRIES = 15;
+    static final int MAX_CLAIM_RETRIES = 15;
 
-    private static final Duration CLAIM_RETRY_DELAY = Duration.ofMillis(200);
+    static final Duration CLAIM_RETRY_DELAY = Duration.ofMillis(200);
 
     private final KopraClient client;
     private final String owner;
     private final String groupId;
     private final MailServerOptions.Storage storage;
+    private final CleanupCalls cleanupCalls;
     private final RowCache cache = new RowCache();
 
     private boolean isInCommand;
@@ -79,11 +80,12 @@ public final class AccountGroup implements ReadTransaction {
     private boolean isPartlyApplied;
     private @Nullable KopraException failure;
 
-    AccountGroup(KopraClient client, String owner, MailServerOptions.Storage storage) {
+    AccountGroup(KopraClient client, String owner, MailServerOptions.Storage storage, CleanupCalls cleanupCalls) {
         this.client = client;
         this.owner = owner;
         this.groupId = storage.groupPrefix() + owner;
         this.storage = storage;
+        this.cleanupCalls = cleanupCalls;
     }
 
     void beginCommand(String user) {
@@ -204,14 +206,14 @@ public final class AccountGroup implements ReadTransaction {
         return result;
     }
 
-    /** Runs commits that no session can observe, so that their unknown outcome is not that of the command. */
-    void runCleanup(Runnable cleanup) {
-        boolean hadUnknownOutcome = hasUnknownOutcome;
-        try {
-            cleanup.run();
-        } finally {
-            hasUnknownOutcome = hadUnknownOutcome;
-        }
+    /** See {@link CleanupCalls#registerCall}. */
+    void registerCleanup(AccountCall call) {
+        cleanupCalls.registerCall(owner, call);
+    }
+
+    /** See {@link CleanupCalls#runCall}. */
+    void runCleanup(AccountCall call) {
+        cleanupCalls.runCall(owner, call);
     }
 
     /** Commits an optimistic transaction, for rare changes that involve no UIDs. */

@@ -46,9 +46,10 @@ public record AccountTransfer(
                 source.contents().loadMessages(rows.iterator(), /* includesBody= */ true);
         StagingFolders stagingFolders = new StagingFolders(target.group());
         stagingFolders.deleteAbandonedFolders();
-        FolderReference staging = stagingFolders.createFolder();
+        long stagingId = Folders.generateFolderId();
         List<MessageChange> published = new ArrayList<>();
         try {
+            FolderReference staging = stagingFolders.createFolder(stagingId);
             List<MessageChange> staged = new ArrayList<>();
             originals.forEachRemaining(original -> staged.add(copyMessage(original, staging)));
             if (staged.size() < messages.expectedCount()) {
@@ -60,14 +61,14 @@ public record AccountTransfer(
                     moveBatch(staging, batch, messages.expectedCount() != 0, published);
                 }
             } else {
-                publishCopies(staging, staged, List.of(), published);
+                publishCopies(staging, staged, CopyMessages.newBuilder(), published);
             }
             return published;
         } catch (RuntimeException exception) {
             source.group().setPartlyApplied(!published.isEmpty());
             throw exception;
         } finally {
-            stagingFolders.deleteFolder(staging.getId());
+            stagingFolders.deleteFolder(stagingId);
         }
     }
 
@@ -100,13 +101,15 @@ public record AccountTransfer(
                 new MessageSet(collectUids(batch, MessageChange::getBefore), requiresAll ? batch.size() : 0);
         Map<Long, StoredMessage> claimedByUid = source.messages().claimMessages(sourceFolder, originals, claim);
         List<MessageChange> claimed = new ArrayList<>();
-        List<StoredMessage> flagOverrides = new ArrayList<>();
+        // The other half of the claim is for the deletion, and for the skew of the servers' clocks.
+        CopyMessages.Builder copy =
+                CopyMessages.newBuilder().setDeadlineMillis(claim.getExpiryMillis() - CLAIM_DURATION.toMillis() / 2);
         for (MessageChange change : batch) {
             StoredMessage current = claimedByUid.get(change.getBefore().getUid());
             if (current != null) {
                 claimed.add(change);
                 if (current.getModSeq() != change.getBefore().getModSeq()) {
-                    flagOverrides.add(StoredMessage.newBuilder()
+                    copy.addFlagOverrides(StoredMessage.newBuilder()
                             .setUid(change.getAfter().getUid())
                             .addAllFlags(current.getFlagsList())
                             .build());
@@ -115,34 +118,28 @@ public record AccountTransfer(
         }
         List<UidInterval> uids = collectUids(claimed, MessageChange::getBefore);
         try {
-            publishCopies(staging, claimed, flagOverrides, published);
+            publishCopies(staging, claimed, copy, published);
         } catch (KopraException exception) {
             if (!target.group().hasUnknownOutcome()) {
-                source.group().runCleanup(() -> source.messages().releaseClaim(sourceFolder, uids, claim));
+                source.messages().releaseClaim(sourceFolder, uids, claim);
             }
             throw exception;
         }
-        source.messages()
-                .expungeMessages(
-                        sourceFolder.toBuilder().clearPath().build(), uids, /* requiresDeletedFlag= */ false, _ -> {});
+        source.messages().expungeClaimedMessages(sourceFolder, uids, claimed.size(), claim);
     }
 
     /** Moves the copies of {@code staged} to the target folder, and adds their changes to {@code published}. */
     private void publishCopies(
             FolderReference staging,
             List<MessageChange> staged,
-            List<StoredMessage> flagOverrides,
+            CopyMessages.Builder copy,
             List<MessageChange> published) {
         Iterator<MessageChange> changes = staged.iterator();
         target.messages()
                 .copyMessages(
                         staging,
                         new MessageSet(collectUids(staged, MessageChange::getAfter), staged.size()),
-                        CopyMessages.newBuilder()
-                                .setTarget(targetFolder)
-                                .setIsMove(true)
-                                .addAllFlagOverrides(flagOverrides)
-                                .build(),
+                        copy.setTarget(targetFolder).setIsMove(true).build(),
                         move -> published.add(changes.next().toBuilder()
                                 .setAfter(move.getAfter())
                                 .build()));

@@ -1,5 +1,6 @@
 package io.kopra.mailserver.account;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Query;
@@ -22,6 +23,7 @@ import io.kopra.mailstore.proto.UidInterval;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -108,13 +110,53 @@ public record Messages(AccountGroup group) {
                 .collect(Collectors.toMap(change -> change.getBefore().getUid(), MessageChange::getBefore));
     }
 
-    /** Needs no right, and follows a renamed folder. */
-    void releaseClaim(FolderReference folder, List<UidInterval> uids, MoveClaim claim) {
-        group.callProcedure(
+    /**
+     * Deletes the messages of {@code uids} that still have {@code claim}, and follows a renamed folder.
+     *
+     * @throws KopraException with {@link Refusal#CLAIM_EXPIRED} if another command may have moved or changed one of the {@code claimedCount} messages
+     */
+    void expungeClaimedMessages(FolderReference folder, List<UidInterval> uids, int claimedCount, MoveClaim claim) {
+        AccountResult result = group.callProcedure(
                 createFirstCall(folder.toBuilder().clearPath().build())
                         .addAllUids(uids)
-                        .setClaimMessages(claim.toBuilder().clearExpiryMillis()),
-                FolderRights.OWNER);
+                        .setExpungeMessages(ExpungeMessages.newBuilder().setTransferId(claim.getTransferId())));
+        if (result.getHasLostClaim() && result.getChangesCount() < claimedCount) {
+            throw Refusal.CLAIM_EXPIRED.createException("The claim of the MOVE expired before its deletion");
+        }
+    }
+
+    /** Needs no right, follows a renamed folder, and is retried in the background after a failure. */
+    void releaseClaim(FolderReference folder, List<UidInterval> uids, MoveClaim claim) {
+        group.runCleanup(createFirstCall(folder.toBuilder().clearPath().build())
+                .addAllUids(uids)
+                .setClaimMessages(claim.toBuilder().clearExpiryMillis())
+                .build());
+    }
+
+    /**
+     * Waits until the transfers of {@code transferIds} have ended their claims in a folder, and cancels those that exceed the
+     * timeout. After the return, none of them deletes a message without a check of the folder's ACL.
+     */
+    public void awaitClaims(long folderId, Set<Long> transferIds) {
+        if (transferIds.isEmpty()) {
+            return;
+        }
+        for (int retryCount = 0; retryCount < AccountGroup.MAX_CLAIM_RETRIES; retryCount++) {
+            Uninterruptibles.sleepUninterruptibly(AccountGroup.CLAIM_RETRY_DELAY);
+            group.expireReads();
+            Folder folder = Tables.FOLDERS.getRow(group, folderId);
+            if (folder == null || transferIds.stream().noneMatch(folder::containsClaimExpiryMillis)) {
+                return;
+            }
+        }
+        group.runTransaction(transaction -> {
+            Folder folder = Tables.FOLDERS.getRow(transaction, folderId);
+            if (folder != null) {
+                Folder.Builder updated = folder.toBuilder();
+                transferIds.forEach(updated::removeClaimExpiryMillis);
+                Tables.FOLDERS.putRow(transaction, updated.build());
+            }
+        });
     }
 
     /**

@@ -15,19 +15,21 @@ import org.jspecify.annotations.Nullable;
 public final class SessionAccounts implements AutoCloseable {
     private final KopraClient client;
     private final MailServerOptions.Storage storage;
+    private final CleanupCalls cleanupCalls;
     private final Map<String, MailAccount> accountsByOwner = new ConcurrentHashMap<>();
 
     /** Null outside a command. */
     private @Nullable String commandUser;
 
-    public SessionAccounts(KopraClient client, MailServerOptions.Storage storage) {
+    public SessionAccounts(KopraClient client, MailServerOptions.Storage storage, CleanupCalls cleanupCalls) {
         this.client = client;
         this.storage = storage;
+        this.cleanupCalls = cleanupCalls;
     }
 
     public MailAccount getAccount(String owner) {
-        MailAccount account =
-                accountsByOwner.computeIfAbsent(owner, _ -> MailAccount.openAccount(client, owner, storage));
+        MailAccount account = accountsByOwner.computeIfAbsent(
+                owner, _ -> MailAccount.openAccount(client, owner, storage, cleanupCalls));
         if (commandUser != null) {
             account.group().beginCommand(commandUser);
         }

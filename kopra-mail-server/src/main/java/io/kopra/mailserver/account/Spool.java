@@ -27,8 +27,16 @@ public final class Spool extends OutputStream implements Content {
 
     private final IOSupplier<FileChannel> fileOpener;
     private @Nullable FileChannel file;
+    private @Nullable FileException readFailure;
     private long fileBytes;
     private int memoryBytes;
+
+    /** A failure of the temporary file, such as a full disk. It does not depend on the message. */
+    public static final class FileException extends IOException {
+        FileException(IOException cause) {
+            super("Cannot use a temporary file: " + cause, cause);
+        }
+    }
 
     public Spool() {
         this(Spool::openTemporaryFile);
@@ -55,11 +63,15 @@ public final class Spool extends OutputStream implements Content {
         System.arraycopy(bytes, offset, memory, memoryBytes, length);
         memoryBytes += length;
         if (memoryBytes > MAX_MEMORY_BYTES) {
-            if (file == null) {
-                file = fileOpener.get();
+            try {
+                if (file == null) {
+                    file = fileOpener.get();
+                }
+                // A failed write may have left bytes after fileBytes, which this one replaces.
+                Channels.newOutputStream(file.position(fileBytes)).write(memory, 0, memoryBytes);
+            } catch (IOException exception) {
+                throw new FileException(exception);
             }
-            // A failed write may have left bytes after fileBytes, which this one replaces.
-            Channels.newOutputStream(file.position(fileBytes)).write(memory, 0, memoryBytes);
             fileBytes += memoryBytes;
             memoryBytes = 0;
         }
@@ -108,6 +120,13 @@ public final class Spool extends OutputStream implements Content {
         };
     }
 
+    /** Throws the last failure of a read, which the reader may have caught. */
+    public void rethrowReadFailure() throws FileException {
+        if (readFailure != null) {
+            throw readFailure;
+        }
+    }
+
     @Override
     public void close() {
         IOUtils.closeQuietly(file);
@@ -123,8 +142,14 @@ public final class Spool extends OutputStream implements Content {
 
     private int readBytes(ByteBuffer target, long position) throws IOException {
         if (file != null && position < fileBytes) {
-            return file.read(
-                    target.limit((int) Math.min(target.limit(), target.position() + fileBytes - position)), position);
+            try {
+                return file.read(
+                        target.limit((int) Math.min(target.limit(), target.position() + fileBytes - position)),
+                        position);
+            } catch (IOException exception) {
+                readFailure = new FileException(exception);
+                throw readFailure;
+            }
         }
         int byteCount = (int) Math.min(target.remaining(), size() - position);
         target.put(memory, (int) (position - fileBytes), byteCount);

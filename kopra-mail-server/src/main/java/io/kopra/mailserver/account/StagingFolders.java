@@ -1,6 +1,5 @@
 package io.kopra.mailserver.account;
 
-import io.kopra.api.KopraException;
 import io.kopra.api.table.Selection;
 import io.kopra.mailstore.FolderPaths;
 import io.kopra.mailstore.FolderRights;
@@ -10,22 +9,18 @@ import io.kopra.mailstore.proto.Folder;
 import io.kopra.mailstore.proto.FolderReference;
 import io.kopra.mailstore.proto.StoredMessage;
 import java.time.Duration;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 
 /**
  * The hidden folders in which an {@link AccountTransfer} collects its copies. No session relies on such a copy, so deleting a
  * staging folder can fail its transfer, but loses no message.
  */
 public record StagingFolders(AccountGroup group) {
-    private static final Logger LOGGER = Logger.getLogger(StagingFolders.class.getName());
-
     /** A folder without a new message for this long belongs to a server that has failed. */
-    private static final Duration MAX_IDLE_TIME = Duration.ofHours(1);
+    static final Duration MAX_IDLE_TIME = Duration.ofHours(1);
 
-    /** The name of the folder is its creation time in milliseconds, a hyphen and its id. */
-    FolderReference createFolder() {
-        long folderId = Folders.generateFolderId();
+    /** The name of the folder is its creation time in milliseconds, a hyphen and its id. {@link #deleteFolder} must follow, also after a failure. */
+    FolderReference createFolder(long folderId) {
+        group.registerCleanup(createDeletion(folderId));
         AccountCall.Builder call = AccountCall.newBuilder().setCreatesFolder(true);
         call.getFolderBuilder()
                 .setId(folderId)
@@ -36,20 +31,9 @@ public record StagingFolders(AccountGroup group) {
                 group.callProcedure(call, FolderRights.OWNER).getFolder());
     }
 
-    /** If this fails, the command's response is unaffected, and {@link #deleteAbandonedFolders} deletes the folder later. */
+    /** A failure does not affect the command's response, and is retried in the background. */
     void deleteFolder(long folderId) {
-        AccountCall.Builder call = AccountCall.newBuilder().setDeletesFolder(true);
-        call.getFolderBuilder().setId(folderId);
-        try {
-            group.runCleanup(() -> {
-                long nextUid;
-                do {
-                    nextUid = group.callProcedure(call, FolderRights.OWNER).getNextUid();
-                } while (nextUid != 0);
-            });
-        } catch (KopraException exception) {
-            LOGGER.log(Level.FINE, "Cannot delete a staging folder of " + group.getGroupId(), exception);
-        }
+        group.runCleanup(createDeletion(folderId));
     }
 
     public void deleteAbandonedFolders() {
@@ -59,6 +43,13 @@ public record StagingFolders(AccountGroup group) {
                 deleteFolder(folder.getId());
             }
         }
+    }
+
+    private static AccountCall createDeletion(long folderId) {
+        return AccountCall.newBuilder()
+                .setFolder(FolderReference.newBuilder().setId(folderId))
+                .setDeletesFolder(true)
+                .build();
     }
 
     private long readLastUseMillis(Folder folder) {

@@ -71,7 +71,7 @@ final class CommandExecutor {
         this.session = context.session();
     }
 
-    void executeCommand(ImapRequest request) throws IOException {
+    void executeCommand(ImapRequest request, RequestReader reader) throws IOException {
         context.accounts().beginCommand(context.getUser());
         try {
             if (session.getState() == ImapSessionState.NON_AUTHENTICATED) {
@@ -88,6 +88,8 @@ final class CommandExecutor {
                 response = Responses.createBye("The outcome of the command is unknown");
             } else if (context.accounts().isPartlyApplied()) {
                 response = Responses.createBye("The command failed after it had made some of its changes");
+            } else if (response.getServerResponseType() == StatusResponse.Type.NO) {
+                reader.rethrowLiteralFailure();
             }
             context.writer().respond(response);
             if (response.getServerResponseType() == StatusResponse.Type.BYE) {
@@ -247,16 +249,14 @@ final class CommandExecutor {
                             Queries.createPrefixQuery(Tables.UID_BLOCKS, knownFolder.getId())));
         }
         try {
-            StatusResponse response = context.runJamesProcessor(request);
+            StatusResponse response = context.runJamesProcessor(
+                    request,
+                    untagged -> Optional.of(
+                            PermanentFlags.isResponse(untagged) ? createPermanentFlags(request) : untagged));
             if (response.getServerResponseType() == StatusResponse.Type.OK
                     && session.getSelected() instanceof SelectedMailboxImpl mailbox) {
-                KopraMailboxId id = (KopraMailboxId) mailbox.getMailboxId();
-                // The row that James found by its name, before it read the UIDs.
-                Folder folder = Objects.requireNonNull(context.accounts()
-                        .getAccount(id.owner())
-                        .folders()
-                        .getKnownFolder(Conversions.encodePath(context.parsePath(request.getMailboxName()))));
-                selected = new SelectedFolder(context, mailbox, folder, request instanceof ExamineRequest);
+                selected = new SelectedFolder(
+                        context, mailbox, getKnownFolder(request), request instanceof ExamineRequest);
             }
             return response;
         } finally {
@@ -264,6 +264,24 @@ final class CommandExecutor {
                 session.enterState(ImapSessionState.AUTHENTICATED, null);
             }
         }
+    }
+
+    /** Returns the row that James found by its name, before it read the UIDs. */
+    private Folder getKnownFolder(AbstractMailboxSelectionRequest request) {
+        return Objects.requireNonNull(getSelectedAccount()
+                .folders()
+                .getKnownFolder(Conversions.encodePath(context.parsePath(request.getMailboxName()))));
+    }
+
+    private MailAccount getSelectedAccount() {
+        KopraMailboxId id =
+                (KopraMailboxId) Objects.requireNonNull(session.getSelected()).getMailboxId();
+        return context.accounts().getAccount(id.owner());
+    }
+
+    private StatusResponse createPermanentFlags(AbstractMailboxSelectionRequest request) {
+        return PermanentFlags.createResponse(
+                getKnownFolder(request), getSelectedAccount().group().getRights(), request instanceof ExamineRequest);
     }
 
     private StatusResponse unselectFolder(ImapRequest request) {

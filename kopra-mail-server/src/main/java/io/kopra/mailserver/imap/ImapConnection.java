@@ -2,16 +2,20 @@ package io.kopra.mailserver.imap;
 
 import io.kopra.api.StreamedValue;
 import io.kopra.mailserver.account.SessionAccounts;
+import io.kopra.mailserver.account.Spool;
 import io.kopra.mailserver.james.JamesRuntime;
 import io.kopra.mailserver.james.KopraMailboxManager;
 import io.kopra.mailserver.james.KopraQuotaManager;
 import io.kopra.mailserver.net.Connection;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
+import java.util.logging.Logger;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.james.imap.api.ImapConfiguration;
 import org.apache.james.imap.api.ImapMessage;
 import org.apache.james.imap.api.ImapSessionState;
@@ -29,6 +33,7 @@ import reactor.core.publisher.Mono;
 
 /** Reads a connection's commands, and runs them in order. */
 public final class ImapConnection {
+    private static final Logger LOGGER = Logger.getLogger(ImapConnection.class.getName());
     private static final ImapDecoder DECODER = CommandParsers.createDecoder();
     private static final Duration LOGIN_TIMEOUT = Duration.ofMinutes(3);
 
@@ -77,6 +82,12 @@ public final class ImapConnection {
         } catch (StackOverflowError _) {
             // James's parsers are recursive.
             writer.respond(Responses.createBye("The command or message is nested too deeply"));
+        } catch (IOException | UncheckedIOException exception) {
+            if (ExceptionUtils.indexOfType(exception, Spool.FileException.class) < 0) {
+                throw exception;
+            }
+            LOGGER.warning("Closing an IMAP connection. " + exception.getMessage());
+            writer.respond(Responses.createBye("[UNAVAILABLE] The server cannot use its temporary directory"));
         }
         writer.flush();
     }
@@ -98,7 +109,7 @@ public final class ImapConnection {
                 throw new ProtocolException(CommandContext.LOGIN_REVOKED);
             }
             switch (message) {
-                case ImapRequest request -> executor.executeCommand(request);
+                case ImapRequest request -> executor.executeCommand(request, reader);
                 case StatusResponse error
                 when reader.isLiteralTooLarge() ->
                     writer.respond(Responses.createNo(error.getTag(), "TOOBIG", "The literal is too large"));

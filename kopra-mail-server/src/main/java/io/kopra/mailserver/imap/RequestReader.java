@@ -68,6 +68,13 @@ final class RequestReader extends ImapRequestLineReader implements AutoCloseable
         return isLiteralTooLarge;
     }
 
+    /** Throws a failed read of a literal's file, for which James answers NO. */
+    void rethrowLiteralFailure() throws Spool.FileException {
+        for (Spool literal : literals) {
+            literal.rethrowReadFailure();
+        }
+    }
+
     /**
      * Skips what the parser has left of the command.
      *

@@ -17,6 +17,7 @@ import io.kopra.mailstore.proto.FolderReference;
 import io.kopra.mailstore.proto.Grant;
 import io.kopra.mailstore.proto.RenameFolder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -170,6 +171,7 @@ record KopraMailboxMapper(SessionAccounts accounts, Supplier<Set<String>> owners
                                             .setFolderId(id.folderId())
                                             .build())));
             List<ACLDiff> attempts = new ArrayList<>();
+            Set<Long> transferIds = new HashSet<>();
             AccountGroup group = accounts.getAccount(id.owner()).group();
             group.runTransaction(transaction -> {
                 Folder folder = requireFolder(transaction, id);
@@ -185,8 +187,10 @@ record KopraMailboxMapper(SessionAccounts accounts, Supplier<Set<String>> owners
                                 .putAllAcl(Conversions.encodeAcl(newAcl))
                                 .build());
                 attempts.add(ACLDiff.computeDiff(oldAcl, newAcl));
+                transferIds.addAll(folder.getClaimExpiryMillisMap().keySet());
             });
-
+            // A MOVE that has claimed its originals under the old ACL takes effect before this change is acknowledged.
+            accounts.getAccount(id.owner()).messages().awaitClaims(id.folderId(), transferIds);
             return attempts.getLast();
         });
     }

@@ -1,8 +1,10 @@
 package io.kopra.mailserver.james;
 
 import io.kopra.mailserver.TestStore;
+import io.kopra.mailserver.account.CleanupCalls;
 import io.kopra.mailserver.account.Folders;
 import io.kopra.mailserver.account.SessionAccounts;
+import io.kopra.mailstore.launch.MailServerOptions;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +68,9 @@ class JamesSuitesTest {
             .map(ConditionEvaluationResult::disabled)
             .orElse(ConditionEvaluationResult.enabled("Not in SKIP_REASONS"));
 
-    private final SessionAccounts accounts = new SessionAccounts(TestStore.CLIENT, TestStore.createStorage(0));
+    private final MailServerOptions.Storage storage = TestStore.createStorage(0);
+    private final SessionAccounts accounts =
+            new SessionAccounts(TestStore.CLIENT, storage, new CleanupCalls(TestStore.CLIENT, storage));
     private final UpdatableTickingClock clock = new UpdatableTickingClock(Instant.now());
     private final KopraMapperFactory mappers = new KopraMapperFactory(accounts, () -> OWNERS);
     private final Provider provider = new Provider();

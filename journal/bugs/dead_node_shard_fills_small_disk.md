@@ -13,7 +13,19 @@ It later returns by an ordinary move, for which `OversizedShards` applies.
 
 **Cost.** A disk that another program fills during a backfill causes two more copies of those shards. The return of the large shard fills the disk once more, as `move_refills_small_disk` describes.
 
-**What remains.** The shard now moves, and the dead member is removed. But the copy has grown the WAL, whose files are reused and not deleted. In the report's script they take 129 MiB of a disk of 520 MiB,
-so 371 MiB are free where 375 would end the full state, and the script still fails. With a disk of 620 MiB and a shard of 360 MiB it holds, and the fault tolerance returns. Deleting spare WAL files on a full disk was not tried: deletes need them when no space is free.
+**Tests.** `MapPlannerTest.deadMembersShardsLeaveAVoterWhoseDiskBecomesFullDuringItsBackfill`.
 
-**Tests.** `MapPlannerTest.deadMembersShardsLeaveAVoterWhoseDiskBecomesFullDuringItsBackfill`, and the expected failure `WriteAheadLogTest.deletesSomeSpareSegmentsOnAFullDisk`.
+## The WAL kept the disk full
+
+The shard then moved, but its copy had grown the WAL, whose files are reused and not deleted. They took 129 MiB of a disk of 520 MiB, so it stayed full.
+
+**Fix.** If a WAL of two segments would end the full state, the node writes back its replicas, requests a checkpoint, and deletes the other segments.
+A disk that would stay full keeps them, because another program could take their space, and deletes need it.
+
+**Failed attempt.** Deleting only the spare segments passed its unit test, and freed nothing on a real node. An idle node keeps the last 256 MiB of its WAL as its redo window, so no segment was spare.
+
+**Result.** One group filled a disk of 480 MiB and was deleted. Before, puts were still refused 45 s later, with a WAL of 126 MiB. Now they commit after 2 s, with 64 MiB. The run had one node, and no move.
+
+**Cost.** A disk that only its WAL makes full alternates between both states under writes, where it used to stay full.
+
+**Tests.** `StoragePipelineTest.fullDiskShrinksTheWalOfAnIdleNode` and `WriteAheadLogTest.deletesExcessSegmentsOnlyIfThatFreesEnough`.

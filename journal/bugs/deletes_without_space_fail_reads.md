@@ -34,19 +34,26 @@ A current read of a group whose own delete is undecided waits for that delete. S
 A second attempt let a leader that a majority confirms skip its own tail, as it does under leases. The test's read of that group still failed, probably because the WALs fill at
 different times and another site had started an election by then. The change was dropped.
 
-So the leader now avoids such a delete. The WAL always has its next segment ready. A node that finds no space for one still has the whole of its current segment, at least 1 MiB, and sets
-`is_wal_exhausted` in its heartbeats. A leader refuses deletes with `DISK_FULL` while the other voters are no majority, and the entries in flight are decided in the remaining space.
+So the leader now avoids such a delete. The WAL always has its next segment ready. A node that finds no space for one still has the whole of its current segment, at least 1 MiB, and reports
+a `wal_capacity_bytes` of 0 in its heartbeats. A leader refuses deletes with `DISK_FULL` while the other voters are no majority, and the entries in flight are decided in the remaining space.
 A leader that is exhausted alone refuses nothing: it stalls, and another site takes over, as before. Earlier releases ignore the field, and never set it.
 
 On three real nodes with no free space, 0.6.0 timed out on the group's current reads at every site. Now the deletes are refused and the reads work.
 
+## A delete that exceeds the WAL
+
+The heartbeat first had only a flag. A full node now reports the size of its next segment, or its free space if that is larger, and a leader refuses a delete of over half the size that a majority can log.
+On three real nodes with no free space, a delete of 6 MB blocked its group's reads at every site. Now it gets `DISK_FULL`, the reads work, and smaller deletes commit.
+`kopra group describe` said that deletes are accepted while the WALs refused them. It now uses the leader's rule.
+
 ## What remains
 
-A delete that is larger than the rest of the WAL, a burst that fills it within one heartbeat, or a copy-on-write file system, which has no preallocated space, can still leave an entry undecided.
+A burst of deletes that fills the WAL within one heartbeat, or a copy-on-write file system, which has no preallocated space, can still leave an entry undecided. No leader knows what the others are sending to a voter.
 A restart with no free space still fails if its replay does not fit in two memtables; it succeeds once there is space.
 
 ## Test
 
 `ExhaustedDiskScenarioTest.servesCurrentReadsWhileADeleteInAnotherGroupWaits` reads every other group at every site.
 `servesCurrentReadsOfIdleGroups` is the control with no delete.
-`refusesDeletesBeforeOneStaysUndecidedAndBlocksItsGroupsReads` covers the refusal. The first test therefore now stalls the WALs with one large delete, and asserts that they are stalled.
+`refusesDeletesBeforeOneStaysUndecidedAndBlocksItsGroupsReads` covers the refusal. The first test therefore now stalls the WALs with a burst of deletes, and asserts that they are stalled.
+`servesCurrentReadsOfAGroupWhoseDeleteExceedsTheWal` covers the large delete, and the expected failure `servesCurrentReadsOfGroupsWhoseDeletesTogetherExceedTheWal` shows what remains.

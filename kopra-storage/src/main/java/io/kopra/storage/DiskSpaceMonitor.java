@@ -51,6 +51,11 @@ final class DiskSpaceMonitor {
         return Math.min(reserveBytes / 8, MAX_DELETE_MARGIN_BYTES);
     }
 
+    /** Returns the additional free space at which a full disk no longer counts as full. */
+    long computeMissingBytes() {
+        return getThresholdBytes() - freeBytes;
+    }
+
     long getBytesAboveReserve() {
         return Math.max(0, freeBytes - reserveBytes);
     }

@@ -168,11 +168,12 @@ public final class DiskStorage implements Storage, Closeable {
     }
 
     /**
-     * Starts the periodic erasure of deleted data. Called once, after {@link #replayWal}.
+     * Starts the periodic erasure of deleted data, and lets a full disk shrink its WAL. Called once, after {@link #replayWal}.
      *
      * @param writeBack submits batches after which recovery needs no earlier one, and runs its argument once they are written
      */
     public void startErasures(Consumer<Runnable> writeBack) {
+        pipeline.setWriteBack(writeBack);
         erasureThread = pipeline.createThread("kopra-erasure", () -> eraser.runPasses(writeBack));
         erasureThread.start();
     }
@@ -233,8 +234,8 @@ public final class DiskStorage implements Storage, Closeable {
     }
 
     @Override
-    public boolean isWalExhausted() {
-        return isDiskFull() && engine.lacksNextWalSegment();
+    public long getWalCapacityBytes() {
+        return isDiskFull() ? engine.computeWalCapacityBytes(diskSpace.getFreeBytes()) : Long.MAX_VALUE;
     }
 
     @Override

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * The logic between the WAL and the store, as blocking steps without threads. After {@link #replayWal}, three callers
@@ -26,7 +27,8 @@ public final class StorageEngine implements Closeable {
     private final long maxWalBytes;
 
     private long appendedSequence;
-    private volatile boolean lacksNextWalSegment;
+    private volatile long nextWalSegmentBytes = Long.MAX_VALUE;
+    private volatile boolean isAwaitingWriteBack;
     private volatile long syncedSequence;
     private volatile StoreProgress appliedProgress;
 
@@ -129,16 +131,35 @@ public final class StorageEngine implements Closeable {
                 }
             }
             wal.prepareSegment();
-            lacksNextWalSegment = false;
+            nextWalSegmentBytes = wal.computeLargestSpareBytes();
         } catch (DiskFullException e) {
             // Nothing waits for this work yet, and the next call repeats it.
-            lacksNextWalSegment = true;
+            nextWalSegmentBytes = 0;
         }
     }
 
-    /** Returns whether the last {@link #runMaintenance} has found no space. Any thread may call this. */
-    public boolean lacksNextWalSegment() {
-        return lacksNextWalSegment;
+    /**
+     * Takes the next step towards a WAL of two segments, if that frees at least {@code minBytes}. Called by the thread that runs maintenance.
+     *
+     * @param writeBack see {@link DiskStorage#startErasures}
+     */
+    void shrinkWal(long minBytes, Consumer<Runnable> writeBack) throws IOException {
+        wal.deleteExcessSegments(minBytes);
+        if (!isAwaitingWriteBack && wal.computeExcessBytes() >= minBytes) {
+            // The flush makes the previous call's write-back durable.
+            store.requestFlush();
+            isAwaitingWriteBack = true;
+            writeBack.accept(() -> isAwaitingWriteBack = false);
+        }
+    }
+
+    /**
+     * Returns the largest batch for which the WAL has space after its current segment, if the disk has {@code freeBytes}. It is 0 if the
+     * last {@link #runMaintenance} has found no space. Any thread may call this.
+     */
+    public long computeWalCapacityBytes(long freeBytes) {
+        long segmentBytes = nextWalSegmentBytes;
+        return segmentBytes == 0 ? 0 : Math.max(segmentBytes, freeBytes);
     }
 
     /** Marks a clean end of the WAL, so that later corruption of the last batches is not taken for a torn end. */

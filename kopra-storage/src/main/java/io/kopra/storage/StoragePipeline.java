@@ -51,6 +51,7 @@ final class StoragePipeline {
     private final AtomicLong unappliedBatchCount = new AtomicLong();
     private final AtomicLong applyCount = new AtomicLong();
     private volatile Runnable maintenanceAction = () -> {};
+    private volatile Consumer<Runnable> writeBack = Runnable::run;
     private volatile WalCounters walCounters = new WalCounters(0, 0, 0, 0);
     private volatile boolean isStopping;
 
@@ -75,6 +76,11 @@ final class StoragePipeline {
     /** Makes the maintenance thread also run {@code action}, several times a second. */
     void setMaintenanceAction(Runnable action) {
         maintenanceAction = action;
+    }
+
+    /** See {@link DiskStorage#startErasures}. */
+    void setWriteBack(Consumer<Runnable> action) {
+        writeBack = action;
     }
 
     void submitBatch(Submission submission) {
@@ -201,6 +207,11 @@ final class StoragePipeline {
             diskSpace.refreshState();
             maintenanceAction.run();
             engine.runMaintenance();
+            if (diskSpace.isDiskFull()) {
+                // A disk that would stay full keeps the segments, because another program could take their space from
+                // the deletes.
+                engine.shrinkWal(diskSpace.computeMissingBytes(), writeBack);
+            }
             LockSupport.parkNanos(MAINTENANCE_INTERVAL.toNanos());
         }
     }

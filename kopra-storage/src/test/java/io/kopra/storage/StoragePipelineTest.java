@@ -2,6 +2,8 @@ package io.kopra.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreWrite;
 import io.kopra.storage.groupstore.StoreProgress;
 import io.kopra.storage.wal.WalSettings;
@@ -11,6 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -72,6 +75,49 @@ class StoragePipelineTest {
         expectEvents("synced 1", "written 1");
         assertThat(attemptCount).hasValue(3);
         pipeline.stopThreads();
+    }
+
+    /** An idle node keeps its redo window, so the segments become obsolete only after a write-back and a flush. */
+    @Test
+    void fullDiskShrinksTheWalOfAnIdleNode() throws Exception {
+        int segmentBytes = 64 << 10;
+        RecordingStore store = new RecordingStore();
+        StorageEngine engine = StorageEngine.open(
+                directory, store, new WalSettings(segmentBytes, segmentBytes, 64L * segmentBytes), 1);
+        engine.replayWal(TestBatches::replayBatch, Runnable::run);
+        for (int sequence = 1; sequence <= 20; sequence++) {
+            writeBatch(engine, TestBatches.createBatch(sequence, segmentBytes / 2, 1));
+        }
+        long reserveBytes = 16L * segmentBytes;
+        directory.setCapacityBytes(Long.MAX_VALUE - directory.measureFreeBytes() + reserveBytes - 2L * segmentBytes);
+        DiskSpaceMonitor diskSpace = new DiskSpaceMonitor(directory::measureFreeBytes, reserveBytes);
+        pipeline = new StoragePipeline(engine, diskSpace, Runnable::run, failure -> events.add(failure.getMessage()));
+        AtomicInteger lastSequence = new AtomicInteger(20);
+        pipeline.setWriteBack(onStored -> {
+            int sequence = lastSequence.incrementAndGet();
+            pipeline.submitBatch(
+                    new BatchQueue.Submission(TestBatches.createBatch(sequence, 100, sequence), () -> {}, onStored));
+        });
+        pipeline.setMaintenanceAction(() -> {
+            store.completeRequestedFlush();
+            events.add(diskSpace.isDiskFull() ? "full" : "not full");
+        });
+
+        pipeline.startThreads();
+
+        expectEvents("full");
+        assertThat(Stream.generate(() -> Uninterruptibles.takeUninterruptibly(events))
+                        .limit(100)
+                        .filter(event -> !event.equals("full"))
+                        .findFirst())
+                .contains("not full");
+        pipeline.stopThreads();
+    }
+
+    private static void writeBatch(StorageEngine engine, StorageBatch batch) throws IOException {
+        engine.appendBatches(List.of(batch));
+        engine.syncWal();
+        engine.applyBatches(List.of(batch));
     }
 
     private StorageEngine createPipeline(RecordingStore store) throws IOException {

@@ -128,10 +128,13 @@ public final class FailureDetector {
                 .addAllProcedureNames(topology.getProcedureNames())
                 .addAllQuarantinedProcedureNames(topology.getQuarantinedProcedureNames())
                 .setIsDiskFull(runtime.environment().storage().isDiskFull())
-                .setIsWalExhausted(runtime.environment().storage().isWalExhausted())
                 .setTimedWriteCount(runtime.events().getCount(EventCounts.Event.TIMED_WRITES))
                 .setLateWriteCount(runtime.events().getCount(EventCounts.Event.LATE_WRITES))
                 .addAllDistanceMicros(Collections.nCopies(topology.getSiteCount(), 0));
+        long walCapacityBytes = runtime.environment().storage().getWalCapacityBytes();
+        if (walCapacityBytes != Long.MAX_VALUE) {
+            heartbeat.setWalCapacityBytes(walCapacityBytes);
+        }
         for (Peer peer : topology.getPeers()) {
             if (peer.isLinked) {
                 heartbeat

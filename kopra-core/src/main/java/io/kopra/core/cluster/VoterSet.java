@@ -157,10 +157,13 @@ public final class VoterSet {
         return SiteSets.countSites(isOwnDiskFull ? SiteSets.remove(sites, ownSite) : sites) >= getMajority();
     }
 
-    /** Returns whether so many voters are about to stop logging that a new entry, even a delete, could stay undecided. */
-    public boolean hasExhaustedMajority(boolean isOwnWalExhausted) {
-        int sites = selectSites(peer -> peer.canRead() && !peer.lastHeartbeat.getIsWalExhausted());
-        int loggingCount = SiteSets.countSites(isOwnWalExhausted ? SiteSets.remove(sites, ownSite) : sites);
+    /** Returns whether so many voters lack the WAL space for a batch of {@code batchBytes} that its entry could stay undecided. */
+    public boolean hasExhaustedMajority(long ownWalCapacityBytes, long batchBytes) {
+        int sites = selectSites(peer -> peer.canRead()
+                && (!peer.lastHeartbeat.hasWalCapacityBytes()
+                        || peer.lastHeartbeat.getWalCapacityBytes() > batchBytes));
+        int loggingCount =
+                SiteSets.countSites(ownWalCapacityBytes > batchBytes ? sites : SiteSets.remove(sites, ownSite));
         return loggingCount < getMajority() && hasReadableMajority();
     }
 

@@ -50,9 +50,12 @@ public interface Storage {
     /** Returns whether free disk space is below the reserve that deletes, compaction and recovery need. */
     boolean isDiskFull();
 
-    /** Returns whether the WAL has found no space for its next segment, so that it takes only a few more batches. */
-    default boolean isWalExhausted() {
-        return false;
+    /**
+     * Returns the largest batch that the WAL can take after its current segment: 0 if it has found no space for the next one, and
+     * {@link Long#MAX_VALUE} unless the disk is full.
+     */
+    default long getWalCapacityBytes() {
+        return Long.MAX_VALUE;
     }
 
     /** Returns the size of the store's files, without their garbage. */

@@ -198,6 +198,8 @@ final class Inspector {
                                             voters.getReadableSites() | voters.getResponsiveSites())));
         } else if (!roles.leases.hasMajorityGrant(voters)) {
             problems.add("Current reads need a round trip: this node lacks leases from a majority");
+        } else if (voters.hasExhaustedMajority(runtime.environment().storage().getWalCapacityBytes(), 0)) {
+            problems.add("Writes and deletes are refused: too few voters have disk space for their WAL");
         } else if (!voters.hasWritableMajority(runtime.isDiskFull())) {
             problems.add("Only deletes are accepted: too few voters have free disk space");
         }

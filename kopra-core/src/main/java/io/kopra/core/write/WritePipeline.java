@@ -393,13 +393,11 @@ public final class WritePipeline {
                 proposePlacement(replica, voters, queue, call);
             } else if (setsPlacement) {
                 return takePlacementInput(replica, voters, call, inputs);
-            } else if (!hasSpace
-                    && voters.hasExhaustedMajority(
-                            runtime.environment().storage().isWalExhausted())) {
+            } else if (!hasSpace && lacksWalSpace(voters, call)) {
                 // An entry that stays undecided would block the group's current reads.
                 call.sendError(
                         ErrorCode.DISK_FULL,
-                        "Too few of the group's voters have disk space for their WAL, which even a delete needs");
+                        "Too few of the group's voters have the disk space to log a write of this size, which even a delete needs");
             } else if (!hasSpace
                     && BackupCuts.maySaveRows(
                             call.getCall(), topology.getShardMap().getBackup())) {
@@ -422,6 +420,13 @@ public final class WritePipeline {
                 ? policy.chooseFirstPlacement(
                         replica, voters, findClientSiteName(inputs.getFirst().call()))
                 : policy.choosePlacement(replica, voters);
+    }
+
+    /** Twice the size of the call leaves space for the headers of its entry, and for the other records of its batch. */
+    private boolean lacksWalSpace(VoterSet voters, PendingCall call) {
+        return voters.hasExhaustedMajority(
+                runtime.environment().storage().getWalCapacityBytes(),
+                2L * call.getCall().getSerializedSize());
     }
 
     private static boolean isUnwritten(Replica replica) {

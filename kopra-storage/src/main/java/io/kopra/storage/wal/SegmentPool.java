@@ -125,6 +125,34 @@ final class SegmentPool implements Closeable {
         }
     }
 
+    /** Deletes all spares but the next segment, if that frees at least {@code minBytes}. */
+    void deleteExcessSpares(long minBytes) throws IOException {
+        for (Segment segment : removeExcessSpares(minBytes)) {
+            deleteSegment(segment);
+        }
+    }
+
+    private synchronized List<Segment> removeExcessSpares(long minBytes) {
+        List<Segment> excess = new ArrayList<>(spareSegments);
+        excess.sort(Comparator.comparingLong(Segment::sizeBytes));
+        for (long keptBytes = 0; keptBytes < computeNextSegmentBytes() && !excess.isEmpty(); ) {
+            keptBytes += excess.removeLast().sizeBytes();
+        }
+        if (excess.stream().mapToLong(Segment::sizeBytes).sum() < minBytes) {
+            return List.of();
+        }
+        spareSegments.removeAll(excess);
+        return excess;
+    }
+
+    synchronized long computeExcessBytes() {
+        return computeLiveBytes() + computeSpareBytes() - 2L * settings.maxSegmentBytes();
+    }
+
+    synchronized long computeLargestSpareBytes() {
+        return spareSegments.stream().mapToLong(Segment::sizeBytes).max().orElse(0);
+    }
+
     synchronized boolean canRelease(long redoSequence) {
         return liveSegments.size() > 1 && liveSegments.get(1).firstSequence() <= redoSequence;
     }

@@ -212,6 +212,21 @@ public final class WriteAheadLog implements Closeable {
         pool.prepareSpare();
     }
 
+    /** Deletes the reusable segments except the next one, unless that frees less than {@code minBytes}. */
+    public void deleteExcessSegments(long minBytes) throws IOException {
+        pool.deleteExcessSpares(minBytes);
+    }
+
+    /** Returns the size of all segments, less that of the two that the log always needs. */
+    public long computeExcessBytes() {
+        return pool.computeExcessBytes();
+    }
+
+    /** Returns the size of the largest frame that needs no new segment after the current one is full. */
+    public long computeLargestSpareBytes() {
+        return pool.computeLargestSpareBytes();
+    }
+
     /** Returns the size of the segments that recovery may need. */
     public long computeLiveBytes() {
         return pool.computeLiveBytes();

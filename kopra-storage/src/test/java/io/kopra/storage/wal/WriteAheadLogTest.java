@@ -8,7 +8,6 @@ import com.sun.management.ThreadMXBean;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.model.InvariantViolationError;
 import io.kopra.core.proto.WalBatch;
-import io.kopra.junit.KnownBug;
 import io.kopra.storage.DataDamageException;
 import io.kopra.storage.DiskFullException;
 import io.kopra.storage.FaultyDirectory;
@@ -55,19 +54,23 @@ class WriteAheadLogTest {
         }
     }
 
-    /** The segments that a shard's copy has added can keep a small disk full after the shard has left. */
     @Test
-    @KnownBug(name = "dead_node_shard_fills_small_disk", failure = "the free space after the release")
-    void deletesSomeSpareSegmentsOnAFullDisk() throws IOException {
+    void deletesExcessSegmentsOnlyIfThatFreesEnough() throws IOException {
         writeBatches(1, 40);
-        directory.setCapacityBytes(Long.MAX_VALUE - directory.measureFreeBytes());
-
         log.releaseSegments(41);
-        log.prepareSegment();
+        directory.setCapacityBytes(Long.MAX_VALUE - directory.measureFreeBytes());
+        long excessBytes = 9L * SETTINGS.maxSegmentBytes();
 
-        assertThat(directory.measureFreeBytes())
-                .as("the free space after the release")
-                .isPositive();
+        log.deleteExcessSegments(excessBytes + 1);
+        assertThat(directory.measureFreeBytes()).isZero();
+        log.deleteExcessSegments(excessBytes);
+        assertThat(directory.measureFreeBytes()).isEqualTo(excessBytes);
+
+        directory.setCapacityBytes(directory.listFiles().stream()
+                .mapToLong(name -> directory.getContent(name).length)
+                .sum());
+        writeBatches(41, 47);
+        assertThat(recoverLog(41)).isEqualTo(47);
     }
 
     @Test

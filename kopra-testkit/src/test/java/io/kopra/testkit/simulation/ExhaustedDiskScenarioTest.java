@@ -11,6 +11,7 @@ import io.kopra.api.Key;
 import io.kopra.api.proto.CommitRequest;
 import io.kopra.api.proto.DeleteGroup;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.Machine;
@@ -50,15 +51,14 @@ class ExhaustedDiskScenarioTest {
     @Test
     void servesCurrentReadsWhileADeleteInAnotherGroupWaits() {
         exhaustDisks();
-        String undecidedGroupId = IDLE_GROUP_IDS.getFirst();
-        submitDeleteAboveSegmentSize(undecidedGroupId);
+        List<String> undecidedGroupIds = submitBurstOfDeletes();
         script.runFor(2 * LEASE_NANOS);
         assertThat(script.cluster.getMachines())
                 .allMatch(machine -> machine.getStatus().getIsWalStalled());
 
         assertReadSucceeds(GROUP_ID, "while a delete waits for WAL space");
         IDLE_GROUP_IDS.stream()
-                .filter(groupId -> !groupId.equals(undecidedGroupId))
+                .filter(groupId -> !undecidedGroupIds.contains(groupId))
                 .forEach(groupId -> assertReadSucceeds(groupId, "while a delete waits for WAL space"));
     }
 
@@ -71,6 +71,9 @@ class ExhaustedDiskScenarioTest {
             if (response.hasError()) {
                 assertThat(response.getError().getCode()).isEqualTo(ErrorCode.DISK_FULL);
                 assertReadSucceeds(groupId, "after the refusal of its delete");
+                assertThat(script.describeReplica(groupId, A).getProblemsList())
+                        .anyMatch(problem -> problem.startsWith("Writes and deletes are refused"))
+                        .noneMatch(problem -> problem.contains("deletes are accepted"));
                 return;
             }
         }
@@ -78,14 +81,26 @@ class ExhaustedDiskScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "deletes_without_space_fail_reads", failure = "failed after its own large delete")
     void servesCurrentReadsOfAGroupWhoseDeleteExceedsTheWal() {
         exhaustDisks();
 
-        submitDeleteAboveSegmentSize(GROUP_ID);
+        // No WAL segment that exists has room for 40 keys.
+        Response response = script.submit(A, createRowDelete(GROUP_ID, 40)).awaitResponse();
         script.runFor(2 * LEASE_NANOS);
 
         assertReadSucceeds(GROUP_ID, "after its own large delete");
+        assertThat(response.getError().getCode()).isEqualTo(ErrorCode.DISK_FULL);
+        assertThat(deleteGroup(GROUP_ID).hasError()).isFalse();
+    }
+
+    @Test
+    @KnownBug(name = "deletes_without_space_fail_reads", failure = "failed after a burst of deletes")
+    void servesCurrentReadsOfGroupsWhoseDeletesTogetherExceedTheWal() {
+        exhaustDisks();
+        List<String> groupIds = submitBurstOfDeletes();
+        script.runFor(2 * LEASE_NANOS);
+
+        groupIds.forEach(groupId -> assertReadSucceeds(groupId, "after a burst of deletes"));
     }
 
     private void exhaustDisks() {
@@ -98,22 +113,23 @@ class ExhaustedDiskScenarioTest {
         script.runFor(LEASE_NANOS);
     }
 
-    /** No WAL segment that exists has room for it. */
-    private void submitDeleteAboveSegmentSize(String groupId) {
+    /** Each delete fits in the WAL, but not all of them, and no heartbeat comes between them. Returns their groups. */
+    private List<String> submitBurstOfDeletes() {
+        List<String> groupIds = IDLE_GROUP_IDS.subList(0, 40);
+        groupIds.forEach(groupId -> script.submit(A, createRowDelete(groupId, 1)));
+        return groupIds;
+    }
+
+    private Request createRowDelete(String groupId, int keyCount) {
         Key prefix = Key.fromText("absent");
         script.testbed.checker().allowUnmodeledWrites(groupId, prefix.getPrefixRange());
         ConditionalWriteBuilder write = new ConditionalWriteBuilder();
-        IntStream.range(0, 40).forEach(index -> write.deleteRow(prefix.appendElements(index, "k".repeat(3_000))));
+        IntStream.range(0, keyCount).forEach(index -> write.deleteRow(prefix.appendElements(index, "k".repeat(3_000))));
         CommitRequest.Builder commit = script.testbed
                 .client()
                 .createCommit(script.testbed.registry().allocateId())
                 .setConditionalWrite(write.build());
-        assertThat(script.submit(
-                                A,
-                                script.createRequest(groupId).setCommit(commit).build())
-                        .awaitResponse()
-                        .hasError())
-                .isTrue();
+        return script.createRequest(groupId).setCommit(commit).build();
     }
 
     private Response deleteGroup(String groupId) {

@@ -96,8 +96,8 @@ final class SimulatedStorage implements Storage {
 
     /** Maintenance runs only after a write, so the engine does not notice new space by itself. */
     @Override
-    public boolean isWalExhausted() {
-        return hardware.disk.isExhausted() && engine.lacksNextWalSegment();
+    public long getWalCapacityBytes() {
+        return hardware.disk.isExhausted() ? engine.computeWalCapacityBytes(0) : Long.MAX_VALUE;
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.kopra.core.cluster;
 
 import io.kopra.core.environment.Lane;
+import io.kopra.core.environment.MemoryAccount;
+import io.kopra.core.environment.MemoryUse;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.LoadReport;
 import io.kopra.core.proto.NodeMessage;
@@ -18,7 +20,7 @@ import java.util.function.LongSupplier;
 /**
  * Measures whether this node is slow and how busy it is, and exchanges that with its peers (journal/slow-machines.md).
  *
- * <p>A tick is <i>late</i> if client requests waited for the event loop, if the WAL's sync is slow, or if frames were
+ * <p>A tick is <i>late</i> if client requests waited for the event loop, if the WAL's sync or the store is slow, or if frames were
  * delayed on the links to most peers, in either direction. One slow peer delays only one link. The ticks that the node
  * skips in a pause are late too. A node is <i>slow</i> if most recent ticks were late, which no single pause causes.
  */
@@ -247,7 +249,9 @@ public final class LoadMonitor {
                 : Math.clamp((nowNanos - nextTickNanos) / tickNanos, 0, MAX_SKIPPED_TICKS);
         nextTickNanos = nowNanos + tickNanos;
         boolean isSyncSlow = syncWaitNanos.getAsLong() > MAX_SYNC_WAIT_NANOS;
+        boolean isStoreBehind = isStoreBehind();
         boolean isLate = requestDelays.finishTick()
+                || isStoreBehind
                 || skippedTickCount > 0
                 || isSyncSlow
                 || 2 * lateLinkCount > topology.getPeers().size();
@@ -255,6 +259,7 @@ public final class LoadMonitor {
         refusalCount = runtime.events().getCount(EventCounts.Event.OVERLOAD_REFUSALS);
         boolean hasRefused = refusalCount > previousRefusalCount;
         boolean isSaturated = backlogDelays.finishTick()
+                || isStoreBehind
                 || skippedTickCount > 0
                 || (hasRefused && (isSyncSlow || ownReport.getLoopCpuPercent() >= SATURATED_CPU_PERCENT));
         for (int index = 0; index <= skippedTickCount; index++) {
@@ -274,6 +279,12 @@ public final class LoadMonitor {
                         < 2 * WINDOW_TICKS * runtime.intervals().getTickNanos())
                 .build();
         return ownReport;
+    }
+
+    /** Returns whether the batches that wait for the store are near the limit at which this node refuses writes. */
+    private boolean isStoreBehind() {
+        MemoryAccount account = runtime.getAccount(MemoryUse.UNWRITTEN_BATCHES);
+        return account.getUsedBytes() > account.getMaxBytes() / 4 * 3;
     }
 
     /** A constant delay is the peer's own only if other nodes of its site lack it. Its clients could not avoid the site's. */

@@ -19,7 +19,7 @@ The second had one trap. A member that was removed while cut off, and whose peer
 Published maps also carry the run id now.
 
 **Cost.** The first connection from each new process waits for one connection in the other direction, about three round trips. A node must be able to reach every node that calls it; it already answered only on its own connections,
-except on the live lane. If two running nodes have each seen past the other's disk, neither believes the other, and both stay unlinked until one is restarted.
+except on the live lane. If two running nodes have each seen past the other's disk, neither believes the other [without a third one](mutual_rollback_leaves_nodes_unlinked.md).
 
 **Other places.** The second layer also covers the report's higher shard map. A running node adopts a map from a frame only in `RunningNode.receiveFrame`, after that check.
 

@@ -13,6 +13,9 @@ A map without a cycle is planned as before.
 
 **Still open.** If neither site has another node, the operator must add one. The options that need none [could lose the only copy of a commit](abandoned_members_never_rebuilt.md).
 
+**A failed attempt.** A planner that removes the members of a cycle anyway passes the expected failure, since that test ends every join. But its first map left all 64 shards with one source of three, so each would need `recover`.
+One option has lost its objection: a member could now save its vacant shards through `ReleaseCheck`, delete them, and copy them again. That needs a way back from `Abandoned`, and was not built.
+
 **Cost.** The shards outside the other node's range move once more afterwards.
 
 **Tests.** `MapPlannerTest.addedNodesEndAStoredCycleOfAbandonedMembers` failed for site b before the fix. `rebuildsAStoredCycleOfAbandonedMembersWithoutAnotherNode` is expected to fail.

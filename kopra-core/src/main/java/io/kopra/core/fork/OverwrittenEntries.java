@@ -61,7 +61,7 @@ public final class OverwrittenEntries {
         this.saver = saver;
         this.copies = copies;
         nextReviewNanos = runtime.getNowNanos();
-        suspects = new RollbackSuspects(runtime, localVoter);
+        suspects = new RollbackSuspects(runtime, localVoter, () -> replicaLog.countLaggingGroups() > 0);
         unverifiedPeers = new UnverifiedPeers(runtime, topology, peerRecords);
         replicaLog.setOverwriteListener(this::saveEntries);
         replicaLog.setSkipListener(this::saveBeforeSkip);
@@ -134,6 +134,9 @@ public final class OverwrittenEntries {
     public void runTick() {
         suspects.runTick();
         unverifiedPeers.runTick(suspects.getVoterSets());
+        if (unverifiedPeers.tryAdoptRollback()) {
+            suspects.suspectUnverifiedShards();
+        }
         if (runtime.getNowNanos() >= nextReviewNanos) {
             nextReviewNanos = runtime.getNowNanos() + runtime.intervals().leaseNanos();
             reviewCopies();
@@ -159,14 +162,11 @@ public final class OverwrittenEntries {
                 }
             }
         }
-        long rollbackMillis = topology.getPeers().stream()
-                .mapToLong(peer -> peer.getLastHeartbeat().getPeerRollbackMillis())
-                .reduce(topology.getPeerRollbackMillis(), Math::max);
         long wallMillis = runtime.environment().clock().getWallMillis();
         for (SavedCopyRecord record : copies.listRecords(SavedCopyRecord.Stage.RETAINED)) {
             long savedMillis = record.getCopy().getSavedMillis();
             // The rollback may be proved long after the save, and its rebuild may start long after the proof.
-            if (rollbackMillis > savedMillis - ROLLBACK_WINDOW.toMillis()) {
+            if (topology.getPeerRollbackMillis() > savedMillis - ROLLBACK_WINDOW.toMillis()) {
                 copies.saveRecord(record.toBuilder()
                         .setStage(SavedCopyRecord.Stage.REPORTED)
                         .build());

@@ -11,6 +11,7 @@ import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tells in which shards a voter may have been rolled back while this node was down or had no majority. Such a voter stops at the first
@@ -18,8 +19,10 @@ import java.util.List;
  * together for a lease duration, and a later loss of a disk is no reason for suspicion.
  */
 final class RollbackSuspects {
-    /** How long after a reconnection or a rebuild the background repair may take to reach a group. */
+    /** How long a suspicion lasts after a reconnection or a rebuild, unless the background repair has yet to reach some groups. */
     private static final int REPAIR_WINDOW_LEASES = 300;
+
+    private static final int EXTENSION_LEASES = 30;
 
     private final NodeRuntime runtime;
     private final Topology topology;
@@ -28,6 +31,7 @@ final class RollbackSuspects {
     private final int[] unverifiedTickCounts;
 
     private final int ticksPerLease;
+    private final BooleanSupplier hasLaggingGroups;
 
     /** By shard and site, the end of the window after a rebuild that began before the shard was verified. */
     private final Table<Integer, Integer, Long> rebuildWindowEndNanos = HashBasedTable.create();
@@ -36,15 +40,18 @@ final class RollbackSuspects {
     private List<VoterSet> voterSets = List.of();
     private long inspectedMapVersion;
     private long reconnectionWindowEndNanos;
+    private long nextExtensionNanos;
     private boolean hasUnverifiedShards;
 
-    RollbackSuspects(NodeRuntime runtime, LocalVoter localVoter) {
+    RollbackSuspects(NodeRuntime runtime, LocalVoter localVoter, BooleanSupplier hasLaggingGroups) {
+        this.hasLaggingGroups = hasLaggingGroups;
         this.runtime = runtime;
         topology = localVoter.topology();
         ticksPerLease =
                 (int) (runtime.intervals().leaseNanos() / runtime.intervals().getTickNanos());
         unverifiedTickCounts = new int[topology.getShardMap().getShardsCount()];
         reconnectionWindowEndNanos = runtime.getNowNanos();
+        nextExtensionNanos = runtime.getNowNanos();
         if (localVoter.incarnation() > 1) {
             startReconnection();
         }
@@ -101,6 +108,35 @@ final class RollbackSuspects {
         }
         if (hasMajorities && hasUnverifiedShards) {
             recordAnswers();
+        }
+        extendWindowsIfLagging();
+    }
+
+    /** A window that has ended stays closed, since a later lag has another cause. */
+    private void extendWindowsIfLagging() {
+        long nowNanos = runtime.getNowNanos();
+        long extendedNanos = nowNanos + EXTENSION_LEASES * runtime.intervals().leaseNanos();
+        if (nowNanos < reconnectionWindowEndNanos && nowNanos >= nextExtensionNanos) {
+            nextExtensionNanos = nowNanos + runtime.intervals().leaseNanos();
+            if (hasLaggingGroups.getAsBoolean()) {
+                reconnectionWindowEndNanos = Math.max(reconnectionWindowEndNanos, extendedNanos);
+                rebuildWindowEndNanos
+                        .rowMap()
+                        .values()
+                        .forEach(endNanosBySite -> endNanosBySite.replaceAll(
+                                (_, endNanos) -> nowNanos < endNanos ? Math.max(endNanos, extendedNanos) : endNanos));
+            }
+        }
+    }
+
+    /** Called when this node first learns of a rollback. It may have missed the whole rebuild, and does not know the site. */
+    void suspectUnverifiedShards() {
+        for (int shard = 0; shard < unverifiedTickCounts.length; shard++) {
+            for (int site = 0; site < topology.getSiteCount(); site++) {
+                if (!isVerified(shard) && site != topology.getSite() && topology.findVoters(shard) != null) {
+                    rebuildWindowEndNanos.put(shard, site, computeWindowEndNanos());
+                }
+            }
         }
     }
 

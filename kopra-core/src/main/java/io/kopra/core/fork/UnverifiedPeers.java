@@ -6,6 +6,7 @@ import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.runtime.NodeRuntime;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,8 @@ import java.util.TreeMap;
  * <p>A peer that has answered without interruption since before the other voter's outage has not returned from a snapshot.
  */
 final class UnverifiedPeers {
+    private static final Duration MAX_CLOCK_ERROR = Duration.ofDays(1);
+
     private final NodeRuntime runtime;
     private final Topology topology;
     private final PeerRecords peerRecords;
@@ -57,6 +60,22 @@ final class UnverifiedPeers {
         if (runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)) {
             saveChanges(hasLostPeer);
         }
+    }
+
+    /** Returns whether a heartbeat has a later rollback than this node knows of. A time from a fast clock would hide later ones. */
+    boolean tryAdoptRollback() {
+        long maxMillis = runtime.environment().clock().getWallMillis() + MAX_CLOCK_ERROR.toMillis();
+        long rollbackMillis = topology.getPeers().stream()
+                .mapToLong(peer -> peer.getLastHeartbeat().getPeerRollbackMillis())
+                .filter(wallMillis -> wallMillis <= maxMillis)
+                .max()
+                .orElse(0);
+        boolean isLater = rollbackMillis > peerRecords.getPeerRollbackMillis()
+                && runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7);
+        if (isLater) {
+            peerRecords.recordPeerRollback(rollbackMillis);
+        }
+        return isLater;
     }
 
     private static boolean hasSilentVoter(Peer peer, List<VoterSet> voterSets) {

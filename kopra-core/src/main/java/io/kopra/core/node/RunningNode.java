@@ -298,6 +298,11 @@ final class RunningNode implements Membership.Host {
             peerRecords.deleteResyncBaseline();
             batches.runAfterSync(() -> batches.startSyncWatermark(runId));
         } else {
+            if (listedSequence > 0
+                    && roles.changeLog.isSettledThrough(listedSequence)
+                    && runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)) {
+                generationRequester.withdrawIfSkippedMembersAnswer(runId);
+            }
             runtime.timers()
                     .scheduleAfter(runtime.intervals().getTickNanos(), () -> startWatermarkOnceListed(listedSequence));
         }

@@ -15,6 +15,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.SetPlacement;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.cluster.ClusterSettings;
 import io.kopra.testkit.simulation.cluster.Machine;
@@ -326,20 +327,104 @@ class ForcedStartScenarioTest {
         script.auditCluster();
     }
 
+    /** The controller's proposal to give up A commits only after the forced node has given way to A. */
+    @Test
+    void onlyOneSideIsRebuiltIfTheEvictionCommitsLate() {
+        ScriptedCluster script = startCluster(List.of(1, 1, 2));
+        Machine forced = findMachineInC(script, false);
+        String groupId = findGroupId(script, forced);
+        script.createGroups(List.of(groupId));
+        List<Machine> sides = List.of(forced, script.getMachine(A));
+        List<Integer> memberIds =
+                sides.stream().map(machine -> machine.getData().getMemberId()).toList();
+        sides.forEach(machine -> machine.getData().allowEviction());
+        Runnable heal = script.addRule(transmission -> {
+            if (transmission.getFrame().getSenderMemberId() == memberIds.getFirst()
+                    && transmission.getReceiver().getSite() != A) {
+                transmission.dropFrame();
+            }
+        });
+        MachineData.Backup backup = forced.getData().createBackup();
+        script.commitWrites(A, List.of(groupId), 3);
+        script.runFor(2 * LEASE_NANOS);
+        Runnable restartSkipped = script.getMachine(A).cutPower();
+        forced.getData().restoreBackup(backup, false).run();
+        script.cluster.getNetwork().resetConnections(script.cluster.getMachines());
+        heal.run();
+        script.runFor(3 * LEASE_NANOS);
+        Runnable allowMapChanges = script.dropMessages(sent ->
+                sent.isAccepted() && ShardRecords.isSystemGroup(sent.body().groupId()));
+        forceStartAfterReboot(script, List.of(forced));
+        script.runFor(3 * LEASE_NANOS);
+        restartSkipped.run();
+        script.runFor(20 * LEASE_NANOS);
+
+        allowMapChanges.run();
+        script.runFor(20 * LEASE_NANOS);
+
+        assertThat(sides.stream().map(machine -> getStatus(machine).getMemberId()))
+                .as("the members that keep their data")
+                .containsAnyElementsOf(memberIds);
+        script.awaitSettledMembers();
+        assertThat(script.readCount(groupId, B)).isEqualTo(3);
+    }
+
+    @Test
+    void forcedNodeWhoseMajorityIsDownServesWithASkippedMemberThatAcceptsItsDisk() {
+        ScriptedCluster script = startCluster(List.of(1, 1, 1));
+
+        Runnable restartMajority = stopMajorityOfForcedNode(script, false);
+
+        assertThat(script.readCount(GROUP_ID, C)).isOne();
+        script.commitWrite(C);
+        restartMajority.run();
+        script.awaitSettledMembers();
+        script.auditCluster();
+    }
+
+    @Test
+    @KnownBug(name = "forced_node_without_majority_blocks_peers", failure = "the error of the write")
+    void forcedNodeWhoseMajorityIsDownServesWithASkippedMemberThatHasSeenALostVote() {
+        ScriptedCluster script = startCluster(List.of(1, 1, 1));
+
+        Runnable _ = stopMajorityOfForcedNode(script, true);
+
+        assertThat(script.submit(C, script.createWrite(GROUP_ID))
+                        .awaitResponse()
+                        .hasError())
+                .as("the error of the write")
+                .isFalse();
+    }
+
+    /** A is forced to start without C. B then stops, and C returns. Returns the action that restarts B. */
+    private static Runnable stopMajorityOfForcedNode(ScriptedCluster script, boolean losesVotes) {
+        script.createGroups(List.of(GROUP_ID));
+        script.cluster.getMachines().forEach(machine -> machine.getData().allowEviction());
+        Runnable heal = script.isolateSites(B);
+        script.runFor(2 * LEASE_NANOS);
+        MachineData.Backup backup = script.getMachine(A).getData().createBackup();
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        Runnable restartSkipped = script.getMachine(C).killProcess();
+        if (losesVotes) {
+            script.getMachine(A).getData().restoreBackup(backup, false).run();
+        }
+        script.cluster.getNetwork().resetConnections(script.cluster.getMachines());
+        heal.run();
+        Runnable allowMapChanges = blockMapChanges(script);
+        forceStartAfterReboot(script, List.of(script.getMachine(A)));
+        Runnable restartMajority = script.getMachine(B).killProcess();
+        restartSkipped.run();
+        allowMapChanges.run();
+        script.runFor(10 * LEASE_NANOS);
+        return restartMajority;
+    }
+
     /** A has no proof of its disk, so with B down it may vote only on the operator's word, which named C and not B. */
     @Test
     void forcedNodeWhoseMajorityIsDownServesWithTheSkippedMemberAfterASecondForcedStart() {
         ScriptedCluster script = startCluster(List.of(1, 1, 1));
-        script.createGroups(List.of(GROUP_ID));
-        script.commitWrite(A);
-        Runnable restartSkipped = script.getMachine(C).killProcess();
-        Runnable allowMapChanges = blockMapChanges(script);
-        forceStartAfterReboot(script, List.of(script.getMachine(A)));
-        Runnable restartMajority = script.getMachine(B).killProcess();
-        script.getMachine(B).getData().allowEviction();
-        restartSkipped.run();
-        allowMapChanges.run();
-        script.runFor(10 * LEASE_NANOS);
+        Runnable restartMajority = stopMajorityOfForcedNode(script, true);
         assertThat(script.submit(C, script.createWrite(GROUP_ID))
                         .awaitResponse()
                         .hasError())

@@ -19,6 +19,7 @@ import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.PeerRecord;
 import io.kopra.core.proto.ProgressReport;
+import io.kopra.junit.KnownBug;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,29 @@ class UnadmittedSenderScenarioTest {
         ShardMap withoutB = shardMap.toBuilder().setVersion(2).removeMembers(B).build();
 
         assertIgnored(createFrameOfCopy(runId).setShardMapVersion(2).setShardMap(withoutB.toByteString()));
+    }
+
+    @Test
+    @KnownBug(name = "starting_node_believes_cluster_copy", failure = "the member id of the starting node")
+    void startingNodeIgnoresTheShardMapOfACopyOfAPeer() {
+        script.getMachine(B).getData().allowLossReport();
+        Runnable _ = script.isolateSites(B);
+        script.getMachine(B).killProcess().run();
+        script.runFor(LEASE_NANOS);
+        ShardMap.Builder withoutB = shardMap.toBuilder().setVersion(2).setLastMemberId(6);
+        withoutB.getMembersBuilder(B).setMemberId(6).setAddress("copy:1");
+        withoutB.getShardsBuilderList().forEach(shard -> shard.setMemberIds(B, 6));
+        Frame frame = createFrameOfCopy(77)
+                .setShardMapVersion(2)
+                .setShardMap(withoutB.build().toByteString())
+                .build();
+
+        script.getMachine(B).runOnNode(node -> node.receiveFrame(frame));
+        script.runFor(LEASE_NANOS);
+
+        assertThat(getStatus().getMemberId())
+                .as("the member id of the starting node")
+                .isEqualTo(2);
     }
 
     @Test

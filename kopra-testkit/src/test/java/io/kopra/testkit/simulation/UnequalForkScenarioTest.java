@@ -65,7 +65,6 @@ class UnequalForkScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "fork_of_unequal_logs_goes_unnoticed", failure = "is in a saved copy")
     void shorterSideIsSavedAlthoughItsNodeReachesTheGroupLate() {
         Runnable heal = forkGroup(List.of(B, C), 1, () -> commitWrites(B, 3));
         Runnable healGroup = script.dropMessages(
@@ -77,6 +76,40 @@ class UnequalForkScenarioTest {
 
         healGroup.run();
         commitWrites(B, 1);
+
+        assertLostCommitsAreSaved(SavedCopy.Cause.UNVERIFIED_HISTORY);
+    }
+
+    /** D proves the rollback of C, and B, D and E rebuild it while A is down. */
+    @Test
+    void shorterSideIsSavedAlthoughItsNodeHasMissedTheRebuild() {
+        forked = new ForkedCluster(5);
+        script = forked.script;
+        Runnable heal = forkGroup(List.of(B, C, E), 1, () -> commitWrites(B, 3));
+        Runnable restart = script.getMachine(A).killProcess();
+        heal.run();
+        script.runUntil(() -> script.getMachine(C).getData().getMemberId() > 5);
+        script.runFor(15 * LEASE_NANOS);
+        List<SavedCopy> earlierCopies = forked.listReportedCopies();
+
+        restart.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(forked.listCopies(script.getMachine(A)))
+                .filteredOn(copy -> !earlierCopies.contains(copy))
+                .extracting(SavedCopy::getCause)
+                .containsExactly(SavedCopy.Cause.UNVERIFIED_HISTORY);
+    }
+
+    @Test
+    @KnownBug(name = "fork_of_unequal_logs_goes_unnoticed", failure = "is in a saved copy")
+    void shorterSideIsSavedAlthoughItsDiskIsFull() {
+        Runnable heal = forkGroup(List.of(B, C), 1, () -> commitWrites(B, 3));
+        Runnable freeDisk = script.getHardware(A).fullDisk.addHold();
+        heal.run();
+        script.runFor(20 * LEASE_NANOS);
+
+        freeDisk.run();
 
         assertLostCommitsAreSaved(SavedCopy.Cause.UNVERIFIED_HISTORY);
     }

@@ -5,12 +5,14 @@ import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.DirectSender;
 import io.kopra.core.cluster.Topology;
+import io.kopra.core.environment.RestartException;
 import io.kopra.core.fork.ReplicaSaver;
 import io.kopra.core.fork.SavedCopies;
 import io.kopra.core.fork.SavedCopyTransfers;
 import io.kopra.core.membership.startup.JoinRequester;
 import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.proto.EpochRequest;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.NodeMessage;
@@ -44,6 +46,11 @@ public final class DiskDiscard {
     private final SavedCopyTransfers transfers;
     private final ReleaseCheck.Context checkContext;
     private final Map<Integer, ReleaseCheck> checksByShard = new TreeMap<>();
+    private final long runId;
+
+    /** The member was forced to start, so a map that gives up the other side may be chosen and still unknown. */
+    private boolean awaitsNextMap;
+
     private int nextShard;
     private int polledMemberCount;
     private boolean isStored;
@@ -64,12 +71,16 @@ public final class DiskDiscard {
         sender = new DirectSender(runtime, ShardRecords.NO_MEMBER);
 
         // A new run ends the previous one, so that these batches stand in for none that the disk has lost.
-        long runId = Runs.drawToken(runtime);
+        runId = Runs.drawToken(runtime);
         nodeRecord = Runs.startRun(Objects.requireNonNull(recovered.nodeRecord()), recovered.lastSequence(), runId)
                 .clearProvenLoss()
                 .clearPendingDiscard()
                 .build();
         batches.saveNodeRecord(nodeRecord.toBuilder().setPendingDiscard(discard).build());
+        // A discard that a map has caused leaves no doubt about that map.
+        awaitsNextMap = nodeRecord.getNeedsResetToken()
+                && Runs.findLossInMap(nodeRecord, diskShardMap, discard.getShardMap(), recovered.copiedJoinEpochs())
+                        == null;
 
         Topology topology = new Topology(
                 diskShardMap, nodeRecord.getMemberId(), nodeRecord.getSite(), List.of(), runtime.getNowNanos());
@@ -104,6 +115,11 @@ public final class DiskDiscard {
     }
 
     public String describeWait() {
+        if (awaitsNextMap) {
+            return discard.getReason()
+                    + ". It keeps its data until a shard map shows whether its forced start was committed."
+                    + " That needs a running majority of the system shard, or `kopra node recover`";
+        }
         return ("%s. It keeps its data until it has compared %d more shards with their voters, and has sent them %d saved"
                         + " copies. That needs a running majority of each shard or `kopra node recover`, and free disk space")
                 .formatted(
@@ -149,6 +165,9 @@ public final class DiskDiscard {
     private void runTick() {
         List.copyOf(checksByShard.values()).forEach(ReleaseCheck::advanceCheck);
         transfers.runTick();
+        if (awaitsNextMap && !isFinished) {
+            awaitNextMap();
+        }
         // No member contacts a removed node. The answer carries any newer map.
         Member polled =
                 getShardMap().getMembers(polledMemberCount++ % getShardMap().getMembersCount());
@@ -160,6 +179,39 @@ public final class DiskDiscard {
         }
     }
 
+    /** The map that answers an epoch request follows every map that was chosen before. */
+    private void awaitNextMap() {
+        int memberId = nodeRecord.getMemberId();
+        Member member = ShardRecords.findMemberById(getShardMap(), memberId);
+        if (member != null && isMajorityLostWithout(memberId)) {
+            isFinished = true;
+            batches.saveNodeRecord(nodeRecord);
+            batches.runAfterSync(() -> {
+                throw new RestartException(
+                        "Shard map version %d has given up the other side of the forced start, so this disk is kept"
+                                .formatted(getShardMap().getVersion()));
+            });
+        } else if (member == null || member.getEpochToken() == runId) {
+            awaitsNextMap = false;
+            startChecks();
+        } else {
+            sender.sendToControllers(
+                    getShardMap(),
+                    memberId,
+                    Handshake.newBuilder()
+                            .setEpochRequest(EpochRequest.newBuilder()
+                                    .setMemberId(memberId)
+                                    .setToken(runId)));
+        }
+    }
+
+    /** The start-up check has found a majority without the member in the map of {@code discard}. */
+    private boolean isMajorityLostWithout(int memberId) {
+        return getShardMap().getShardsList().stream()
+                .anyMatch(shard -> ShardRecords.getSourceId(shard, nodeRecord.getSite()) == memberId
+                        && ShardRecords.countSources(shard, id -> id != memberId) < ShardRecords.getMajority(shard));
+    }
+
     private void finishCheck(int shard) {
         checksByShard.remove(shard);
         startChecks();
@@ -167,6 +219,7 @@ public final class DiskDiscard {
 
     private void startChecks() {
         while (isStored
+                && !awaitsNextMap
                 && nextShard < diskShardMap.getShardsCount()
                 && checksByShard.size() < ReleaseCheck.MAX_CHECKS) {
             int shard = nextShard++;

@@ -153,6 +153,44 @@ public final class GenerationRequester {
         }
     }
 
+    /**
+     * Withdraws a forced start whose skipped members have all accepted this disk, while the majority that could give up either side is
+     * down. The next resync fetches their votes, and needs no silent member again. Requires a finished, durable resync.
+     */
+    public void withdrawIfSkippedMembersAnswer(long runId) {
+        List<Integer> skippedIds = List.copyOf(check.getAbandonedIds());
+        List<Integer> silentIds = topology.getPeers().stream()
+                .filter(Peer::isSilent)
+                .map(Peer::getMemberId)
+                .toList();
+        if (isRestarting
+                || silentIds.isEmpty()
+                || needsRepeatedResync
+                || !givenUpIds.isEmpty()
+                || !skippedIds.stream().allMatch(this::hasAcceptedDisk)
+                || streamSharedShards(skippedIds)
+                        .noneMatch(shard -> ShardRecords.countSources(
+                                        shard, id -> !skippedIds.contains(id) && !silentIds.contains(id))
+                                < ShardRecords.getMajority(shard))) {
+            return;
+        }
+        isRestarting = true;
+        peerRecords.updateRecord(record -> record.setResyncBaseline(
+                record.getResyncBaseline().toBuilder().clearResyncedMemberIds().addAllResyncedMemberIds(silentIds)));
+        batches.runAfterSync(() -> {
+            batches.startSyncWatermark(runId);
+            throw new RestartException(
+                    "The forced start is withdrawn: members %s have returned, and the votes of the silent members %s are fetched"
+                            .formatted(skippedIds, silentIds));
+        });
+    }
+
+    /** A peer that has seen a lost vote replies to no heartbeat. */
+    private boolean hasAcceptedDisk(int memberId) {
+        Peer peer = topology.findPeer(memberId);
+        return peer != null && peer.isKnownResponsive() && peer.getRoundTripMicros() > 0;
+    }
+
     /** Called when an empty node has the address of the member. */
     public void recordEmptyMember(int memberId) {
         emptyIds.add(memberId);

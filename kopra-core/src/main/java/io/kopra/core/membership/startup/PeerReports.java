@@ -25,6 +25,9 @@ final class PeerReports {
     /** The members that have answered before their first incarnation. */
     private final Set<Integer> unstartedIds = new HashSet<>();
 
+    /** The members whose votes this disk is proven to have fetched. */
+    private List<Integer> resyncedIds = List.of();
+
     PeerReports(NodeRecord nodeRecord) {
         this.nodeRecord = nodeRecord;
     }
@@ -45,6 +48,14 @@ final class PeerReports {
         skippedIds.addAll(memberIds);
     }
 
+    void setResyncedMembers(List<Integer> memberIds) {
+        resyncedIds = memberIds;
+    }
+
+    boolean hasResyncedMembers() {
+        return !resyncedIds.isEmpty();
+    }
+
     Map<Integer, ProgressReport> getReports() {
         return reportsByMemberId;
     }
@@ -61,7 +72,7 @@ final class PeerReports {
     }
 
     boolean isExempt(int memberId) {
-        return emptyIds.contains(memberId) || skippedIds.contains(memberId);
+        return emptyIds.contains(memberId) || skippedIds.contains(memberId) || resyncedIds.contains(memberId);
     }
 
     /** Returns the other members that vote in the shard, have voted there, or may have become voters in a newer map. */

@@ -3,6 +3,7 @@ package io.kopra.core.membership.startup;
 import io.kopra.api.proto.Member;
 import io.kopra.core.cluster.DirectSender;
 import io.kopra.core.cluster.Messenger;
+import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.coordinator.PeerRecords;
 import io.kopra.core.environment.Lane;
@@ -56,6 +57,12 @@ public final class RollbackGuard {
 
     /** By skipped member, when it first reported a loss on this disk from its resync. */
     private final Map<Integer, Long> blockedNanosByMemberId = new HashMap<>();
+
+    /** By peer, its answer to the last {@link #askPeersForRun}. */
+    private final Map<Integer, Long> admittedRunIds = new HashMap<>();
+
+    private int queriedMemberId = -1;
+    private long nextRunQueryNanos = Long.MIN_VALUE;
 
     /**
      * @param onRestart gets the id of a starting member before this node first answers it
@@ -159,6 +166,7 @@ public final class RollbackGuard {
     private void handleReport(Frame frame, ProgressReport report) {
         String loss =
                 Runs.findLoss(nodeRecord, batches.getSyncedSequence(), report.getRecord(), frame.getSenderAddress());
+        recordAdmittedRun(frame, report);
         if (loss != null) {
             // Once a forced node votes, a map decides which side is rebuilt. Otherwise both could be.
             boolean isEvicted = (topology.isDiskVerified()
@@ -170,7 +178,7 @@ public final class RollbackGuard {
             if (isEvicted || AttachedMaps.isFromOtherBranch(frame, topology.getShardMap())) {
                 return;
             }
-            if (isFromAdmittedRun(frame) || answersOwnQuery(report)) {
+            if (isFromAdmittedRun(frame) || answersOwnQuery(report) || isFromRunThatAPeerHasAdmitted(frame)) {
                 reportLoss(loss);
             } else if (isSuccessor(frame.getSenderMemberId())) {
                 // It drops this node's listings, and is no peer. The process at its address in the map must repeat the
@@ -181,10 +189,51 @@ public final class RollbackGuard {
                                 .setProgressQuery(ProgressQuery.newBuilder()
                                         .setRunId(getRunId())
                                         .setMemberId(topology.getMemberId())));
+            } else {
+                askPeersForRun(frame);
             }
         } else if (report.getRecord().getMemberId() == nodeRecord.getMemberId()) {
             answerReport(frame, report);
         }
+    }
+
+    /**
+     * Two nodes that have each seen past the other's disk admit neither's run. A third one tells such a peer from a cluster's copy.
+     * Only the higher member id gives way, so that the other can rebuild it.
+     */
+    private void askPeersForRun(Frame frame) {
+        int memberId = frame.getSenderMemberId();
+        if (topology.findPeer(memberId) == null
+                || memberId > topology.getMemberId()
+                || frame.getSenderRunId() == 0
+                || !Runs.comparesBeforeDiscard(runtime)
+                || runtime.getNowNanos() < nextRunQueryNanos) {
+            return;
+        }
+        nextRunQueryNanos = runtime.getNowNanos() + runtime.intervals().leaseNanos();
+        queriedMemberId = memberId;
+        for (Peer peer : topology.getPeers()) {
+            if (peer.getMemberId() != memberId) {
+                sendHandshake(
+                        peer.getMemberId(),
+                        Handshake.newBuilder()
+                                .setProgressQuery(ProgressQuery.newBuilder().setMemberId(memberId)));
+            }
+        }
+    }
+
+    /** An answer has no run id in its frame. */
+    private void recordAdmittedRun(Frame frame, ProgressReport report) {
+        if (report.getQuery().getMemberId() == queriedMemberId
+                && report.getRecord().getMemberId() == queriedMemberId
+                && report.getSenderRunId() != 0
+                && report.getSenderRunId() == peerRecords.getRunId(frame.getSenderMemberId())) {
+            admittedRunIds.put(frame.getSenderMemberId(), report.getRecord().getRunId());
+        }
+    }
+
+    private boolean isFromRunThatAPeerHasAdmitted(Frame frame) {
+        return frame.getSenderRunId() != 0 && admittedRunIds.containsValue(frame.getSenderRunId());
     }
 
     /** Returns whether the member joins a shard in which this node holds the site's votes. */

@@ -127,10 +127,12 @@ public final class StartupCheck {
                 runtime.settings().address());
         Runs.WatermarkResult watermarkResult =
                 Runs.checkWatermark(nodeRecord, lastSequence, watermark.getRunId(), watermark.getSyncedSequence());
-        isDiskProven = isNewMember || watermarkResult == Runs.WatermarkResult.INTACT;
+        List<Integer> resyncedIds = nodeRecord.getResyncBaseline().getResyncedMemberIdsList();
+        isDiskProven = isNewMember || (watermarkResult == Runs.WatermarkResult.INTACT && resyncedIds.isEmpty());
         hasUnrecoverableLoss = shardMap.getSitesCount() == 1 && watermarkResult == Runs.WatermarkResult.BEHIND;
         sender = new DirectSender(runtime, nodeRecord.getMemberId());
         reports = new PeerReports(nodeRecord);
+        reports.setResyncedMembers(watermarkResult == Runs.WatermarkResult.INTACT ? resyncedIds : List.of());
         contradictions = new Contradictions(runtime);
         fallbackState = FallbackStates.loadState(runtime, shardMap);
         runId = Runs.drawToken(runtime);
@@ -429,8 +431,9 @@ public final class StartupCheck {
 
     /** The watermark is from a snapshot of memory, or from before the disk ran on another host. */
     private void discardWatermark() {
-        if (isDiskProven) {
+        if (isDiskProven || reports.hasResyncedMembers()) {
             isDiskProven = false;
+            reports.setResyncedMembers(List.of());
             runtime.environment().syncWatermark().eraseWatermark();
             selectShards(shardMap);
         }

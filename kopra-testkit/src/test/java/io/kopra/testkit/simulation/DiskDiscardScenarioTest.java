@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.testkit.simulation.fault.Operator;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -372,5 +373,32 @@ class DiskDiscardScenarioTest {
 
     private NodeStatus getStatus(int site) {
         return Objects.requireNonNull(script.getMachine(site).getStatus());
+    }
+
+    /** Seed 52181. Every joiner of a recovery is a source, and these two answer as empty nodes. */
+    @Test
+    void twoJoinersOfARecoveryDiscardTheirOldDisks() {
+        LossScript losses = LossScript.startCluster(1, 1, 1, 1, 1);
+        script = losses.script();
+        new ForkedCluster(script).commitPlacement(GROUP_ID, A, List.of(A, D, E));
+        script.runFor(LEASE_NANOS);
+        MoveScript moves = new MoveScript(script);
+        List<Machine> joiners = script.cluster.getMachines(List.of(D, E));
+        Runnable deliverReports = script.addRule(transmission -> {
+            if (joiners.contains(transmission.getSender())) {
+                transmission.dropMembershipMessages(message -> message.getMemberReport().getCopiedJoinEpochsCount() > 0);
+            }
+        });
+        List.of(C, D, E).forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        new Operator(script.cluster).pollCluster();
+        script.runUntil(() -> moves.getShard().getIsRecovering() && ShardRecords.getVoterId(moves.getShard(), C) > 5);
+        script.runFor(2 * LEASE_NANOS);
+        Runnable restoreJoiners = losses.backUpDisks(joiners);
+        losses.rebootMachines(joiners);
+
+        restoreJoiners.run();
+        deliverReports.run();
+
+        moves.auditCluster();
     }
 }

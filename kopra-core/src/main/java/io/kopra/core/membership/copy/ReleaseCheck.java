@@ -1,5 +1,7 @@
 package io.kopra.core.membership.copy;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
@@ -39,6 +41,7 @@ final class ReleaseCheck {
     /** The number of shards that a node compares at a time. */
     static final int MAX_CHECKS = 32;
 
+    private static final int JOINER_TIMEOUT_LEASES = 10;
     private static final int MAX_PAGE_GROUPS = 256;
     private static final int MAX_SCANNED_HEADERS = 4096;
 
@@ -64,6 +67,7 @@ final class ReleaseCheck {
     private final int shard;
     private final boolean comparesAllGroups;
     private final Map<Integer, List<ListedHeader>> repliesByMemberId = new HashMap<>();
+    private final Set<Integer> answeredMemberIds = new HashSet<>();
     private final ArrayDeque<String> unsavedGroupIds = new ArrayDeque<>();
     private final ArrayDeque<String> tailGroupIds = new ArrayDeque<>();
     private ByteString startKey;
@@ -73,6 +77,7 @@ final class ReleaseCheck {
 
     private long requestId;
     private long nextRequestNanos;
+    private long joinerDeadlineNanos = Long.MAX_VALUE;
     private boolean isBusy;
 
     /** Without {@code comparesAllGroups} the shard has lost no commit, so only groups that some site may have missed are compared. */
@@ -147,6 +152,8 @@ final class ReleaseCheck {
             return;
         }
         nextRequestNanos = nowNanos + context.runtime().intervals().leaseNanos();
+        joinerDeadlineNanos = Math.min(
+                joinerDeadlineNanos, nowNanos + JOINER_TIMEOUT_LEASES * context.runtime().intervals().leaseNanos());
         CopyRequest.Builder request = CopyRequest.newBuilder().setShard(shard).setRequestId(requestId);
         compared.headers()
                 .forEach(listed -> request.getGetHeadersBuilder()
@@ -169,10 +176,17 @@ final class ReleaseCheck {
     /** Every majority without a backfill can rebuild the rows of each committed position. */
     private boolean hasEnoughReplies() {
         Shard record = getRecord();
-        return listUnansweredSources().isEmpty()
+        return listUnansweredSources().stream().allMatch(source -> isSilentJoiner(source.getMemberId()))
                 || (!record.getIsRecovering()
                         && ShardRecords.countIntactSources(record, repliesByMemberId::containsKey)
                                 >= ShardRecords.getMajority(record));
+    }
+
+    /** A joiner of a recovery may have ended too, and wait for this node. Without its headers, more groups may be saved. */
+    private boolean isSilentJoiner(int memberId) {
+        return context.runtime().getNowNanos() >= joinerDeadlineNanos
+                && !answeredMemberIds.contains(memberId)
+                && ShardRecords.streamJoinerIds(getRecord()).anyMatch(id -> id == memberId);
     }
 
     private Shard getRecord() {
@@ -181,6 +195,7 @@ final class ReleaseCheck {
 
     void handleReply(int memberId, CopyReply reply) {
         if (page != null && reply.getRequestId() == requestId) {
+            answeredMemberIds.add(memberId);
             repliesByMemberId.put(memberId, reply.getHeaderPage().getHeadersList());
             advanceCheck();
         }

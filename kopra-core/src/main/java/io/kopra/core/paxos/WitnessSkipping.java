@@ -1,5 +1,6 @@
 package io.kopra.core.paxos;
 
+import io.kopra.core.model.GroupExistence;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
@@ -35,9 +36,10 @@ final class WitnessSkipping {
         }
         GroupState state = replica.getState();
         for (Entry entry : entries) {
-            // Witnesses route requests by the placement, and list the groups that are not deleted.
+            // Witnesses route requests by the placement, and list the groups that are written and not deleted.
             if (!entry.getState().getPlacement().equals(state.getPlacement())
-                    || entry.getState().getIsDeleted() != state.getIsDeleted()) {
+                    || entry.getState().getIsDeleted() != state.getIsDeleted()
+                    || GroupExistence.isUnwritten(entry.getState()) != GroupExistence.isUnwritten(state)) {
                 return 0;
             }
         }

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.api.HistoryIds;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -73,7 +74,40 @@ class UnwrittenGroupScenarioTest {
                 .allMatch(response -> response.hasError() || response.getPosition() == 1);
     }
 
+    @Test
+    void witnessesLearnOfTheFirstWrite() {
+        ScriptedCluster distant = ScriptedCluster.startWithDefaultRoundTrips(List.of(1, 1, 1, 1, 1), 4);
+        commitWithoutWrites(distant);
+        distant.runFor(10 * LEASE_NANOS);
+
+        distant.commitWrites(A, List.of(ABSENT_ID), 1);
+        distant.runFor(LEASE_NANOS);
+
+        assertThat(IntStream.range(0, SITE_COUNT))
+                .allMatch(site -> distant.describeReplica(ABSENT_ID, site).getLastPosition() == 1);
+    }
+
+    @Test
+    void recoveryLeavesTheGroupAtPositionZeroWithoutAHistoryId() {
+        commitWithoutWrites();
+        script.runFor(LEASE_NANOS);
+        script.describeReplica(ABSENT_ID, A).getFullSitesList().forEach(site -> script.getMachine(site.charAt(0) - 'a')
+                .getData()
+                .wipeDisks()
+                .run());
+
+        new LossScript(script).repairAndAuditCluster();
+
+        assertThat(script.execute(A, script.createRead(ABSENT_ID)).awaitResponse())
+                .returns(0L, Response::getPosition)
+                .returns(HistoryIds.NONE, Response::getHistoryId);
+    }
+
     private void commitWithoutWrites() {
+        commitWithoutWrites(script);
+    }
+
+    private static void commitWithoutWrites(ScriptedCluster script) {
         Request request = script.createRequest(ABSENT_ID)
                 .setCommit(script.testbed
                         .client()

@@ -974,6 +974,10 @@ final class CopyPage {
                     .clearTimers()
                     .clearStagedTimers()
                     .clearCut();
+            if (state.getHiddenEntryCount() == replica.getCommitPosition()) {
+                // Clients see position 0, which has no history id.
+                state.getLastHiddenEntryBuilder().setHistoryId(state.getHistoryId()).setVisibleHistoryId(HistoryIds.NONE);
+            }
             if (state.hasLastRestore()) {
                 // A resume of that restore must not skip the group.
                 state.getLastRestoreBuilder().clearRestoreId();

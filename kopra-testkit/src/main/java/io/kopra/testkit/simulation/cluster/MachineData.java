@@ -1,5 +1,8 @@
 package io.kopra.testkit.simulation.cluster;
 
+import java.util.stream.IntStream;
+import io.kopra.api.proto.Shard;
+import io.kopra.core.model.MapBranches;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.ShardMap;
@@ -356,12 +359,25 @@ public final class MachineData {
     }
 
     private void discardData(WipeCause cause, String action, String reason) {
-        if (isIntact() && !isRetired() && !isEvicted()) {
+        if (isIntact() && !isRetired() && !isEvicted() && !hasLeftShardInLostBranch()) {
             throw new Violation(
                     "false data loss", "%s reports a loss although its disk is intact: %s".formatted(machine, reason));
         }
         cluster.getObserver().onNotice("%s %s: %s (%s)".formatted(machine, action, reason, cause));
         wipeDisks(cause).run();
+    }
+
+    /** The node has stopped voting in a shard for a map that a fault has lost, and the surviving map names it as a voter. */
+    private boolean hasLeftShardInLostBranch() {
+        ShardMap latestMap = cluster.getMembership().getLatestMap();
+        return cluster.getMembership().hasPermittedMapLoss()
+                && !MapBranches.descendsFrom(latestMap, shardMap)
+                && IntStream.range(0, shardMap.getShardsCount())
+                        .anyMatch(shard -> isVoter(latestMap.getShards(shard)) && !isVoter(shardMap.getShards(shard)));
+    }
+
+    private boolean isVoter(Shard record) {
+        return ShardRecords.getVoterId(record, machine.getSite()) == getMemberId();
     }
 
     /** After a loss of maps, another node may have this member id. */

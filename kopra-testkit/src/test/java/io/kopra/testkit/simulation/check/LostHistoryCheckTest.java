@@ -354,6 +354,32 @@ class LostHistoryCheckTest {
         assertDiscardIsExcused(isExcused);
     }
 
+    /** Seed 82005335. */
+    @Test
+    void forgetsTheGrantsToAReaderOnlyIfItsOwnDiskIsRolledBack() {
+        Entry.Builder readerEntry = createEntry(lost);
+        readerEntry.getStateBuilder().getPlacementBuilder().setReaderSites(0b100);
+        submitRequest(Request.newBuilder().setCommit(createCommit(lost)));
+        acceptEntry(2, readerEntry, 1, 2);
+        Frame.Builder grant = Frame.newBuilder().setReceiverMemberId(3).setSenderIncarnation(1);
+        grant.addNodeMessagesBuilder()
+                .getLeaseReplyBuilder()
+                .setHolderIncarnation(1)
+                .setSentNanos(getMachine(3).getHardware().clock.getMonotonicNanos())
+                .setGrantNanos(Long.MAX_VALUE / 4)
+                .setShardMapVersion(1);
+        ALL_MEMBERS.forEach(memberId -> checker.onFrameSent(
+                getMachine(memberId), getMachine(3), grant.setSenderMemberId(memberId).build()));
+        checker.onBatchesLost(getMachine(2), lastSequence);
+        State third = extendState(lost);
+        assertViolates("commit rule", () -> commitState(third, 1, 2));
+
+        checker.onBatchesLost(getMachine(3), lastSequence);
+
+        round++;
+        commitState(third, 1, 2);
+    }
+
     /** Seed 82003250. */
     @Test
     void rejectsTheReleaseOfTheLastRowsOutsideTheSystemGroup() {

@@ -1,9 +1,9 @@
 package io.kopra.core.paxos;
 
-import io.kopra.core.model.GroupExistence;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.GroupExistence;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Entry;

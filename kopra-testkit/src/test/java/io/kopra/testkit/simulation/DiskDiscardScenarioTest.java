@@ -1,6 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.testkit.simulation.fault.Operator;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -22,6 +21,7 @@ import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
+import io.kopra.testkit.simulation.fault.Operator;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -386,10 +386,12 @@ class DiskDiscardScenarioTest {
         List<Machine> joiners = script.cluster.getMachines(List.of(D, E));
         Runnable deliverReports = script.addRule(transmission -> {
             if (joiners.contains(transmission.getSender())) {
-                transmission.dropMembershipMessages(message -> message.getMemberReport().getCopiedJoinEpochsCount() > 0);
+                transmission.dropMembershipMessages(
+                        message -> message.getMemberReport().getCopiedJoinEpochsCount() > 0);
             }
         });
-        List.of(C, D, E).forEach(site -> script.getMachine(site).getData().wipeDisks().run());
+        List.of(C, D, E)
+                .forEach(site -> script.getMachine(site).getData().wipeDisks().run());
         new Operator(script.cluster).pollCluster();
         script.runUntil(() -> moves.getShard().getIsRecovering() && ShardRecords.getVoterId(moves.getShard(), C) > 5);
         script.runFor(2 * LEASE_NANOS);

@@ -1,10 +1,10 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.api.HistoryIds;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.HistoryIds;
 import io.kopra.api.proto.ConditionalWrite;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
@@ -91,10 +91,12 @@ class UnwrittenGroupScenarioTest {
     void recoveryLeavesTheGroupAtPositionZeroWithoutAHistoryId() {
         commitWithoutWrites();
         script.runFor(LEASE_NANOS);
-        script.describeReplica(ABSENT_ID, A).getFullSitesList().forEach(site -> script.getMachine(site.charAt(0) - 'a')
-                .getData()
-                .wipeDisks()
-                .run());
+        script.describeReplica(ABSENT_ID, A)
+                .getFullSitesList()
+                .forEach(site -> script.getMachine(site.charAt(0) - 'a')
+                        .getData()
+                        .wipeDisks()
+                        .run());
 
         new LossScript(script).repairAndAuditCluster();
 

@@ -976,7 +976,9 @@ final class CopyPage {
                     .clearCut();
             if (state.getHiddenEntryCount() == replica.getCommitPosition()) {
                 // Clients see position 0, which has no history id.
-                state.getLastHiddenEntryBuilder().setHistoryId(state.getHistoryId()).setVisibleHistoryId(HistoryIds.NONE);
+                state.getLastHiddenEntryBuilder()
+                        .setHistoryId(state.getHistoryId())
+                        .setVisibleHistoryId(HistoryIds.NONE);
             }
             if (state.hasLastRestore()) {
                 // A resume of that restore must not skip the group.

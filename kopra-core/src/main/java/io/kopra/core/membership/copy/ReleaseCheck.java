@@ -1,7 +1,5 @@
 package io.kopra.core.membership.copy;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
@@ -24,9 +22,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -153,7 +153,8 @@ final class ReleaseCheck {
         }
         nextRequestNanos = nowNanos + context.runtime().intervals().leaseNanos();
         joinerDeadlineNanos = Math.min(
-                joinerDeadlineNanos, nowNanos + JOINER_TIMEOUT_LEASES * context.runtime().intervals().leaseNanos());
+                joinerDeadlineNanos,
+                nowNanos + JOINER_TIMEOUT_LEASES * context.runtime().intervals().leaseNanos());
         CopyRequest.Builder request = CopyRequest.newBuilder().setShard(shard).setRequestId(requestId);
         compared.headers()
                 .forEach(listed -> request.getGetHeadersBuilder()

@@ -124,12 +124,14 @@ final class LossTracker {
     /** Called when {@code next} has replaced {@code previous} as the latest map. */
     void recordLatestMap(ShardMap previous, ShardMap next) {
         for (int shard = 0; shard < next.getShardsCount(); shard++) {
-            if (!isRecovering(next.getShards(shard)) || previous.getShards(shard).getIsRecovering()) {
+            if (!isRecovering(next.getShards(shard))
+                    || previous.getShards(shard).getIsRecovering()) {
                 continue;
             }
             if (requestedRecoveries.remove(shard)) {
                 cluster.getObserver().onResetCommitted(shard);
-            } else if (ShardRecords.listShardsLosingMajority(previous, declaredLostIds).contains(shard)) {
+            } else if (ShardRecords.listShardsLosingMajority(previous, declaredLostIds)
+                    .contains(shard)) {
                 // The command has met a later map than the one that its node had when it arrived.
                 cluster.getObserver().onResetRequested(shard);
             }

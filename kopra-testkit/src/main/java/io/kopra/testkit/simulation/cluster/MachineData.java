@@ -1,12 +1,11 @@
 package io.kopra.testkit.simulation.cluster;
 
-import java.util.stream.IntStream;
-import io.kopra.api.proto.Shard;
-import io.kopra.core.model.MapBranches;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
+import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.SyncWatermark;
+import io.kopra.core.model.MapBranches;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.NodeRecord;
@@ -16,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

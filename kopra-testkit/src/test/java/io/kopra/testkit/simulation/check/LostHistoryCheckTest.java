@@ -369,7 +369,9 @@ class LostHistoryCheckTest {
                 .setGrantNanos(Long.MAX_VALUE / 4)
                 .setShardMapVersion(1);
         ALL_MEMBERS.forEach(memberId -> checker.onFrameSent(
-                getMachine(memberId), getMachine(3), grant.setSenderMemberId(memberId).build()));
+                getMachine(memberId),
+                getMachine(3),
+                grant.setSenderMemberId(memberId).build()));
         checker.onBatchesLost(getMachine(2), lastSequence);
         State third = extendState(lost);
         assertViolates("commit rule", () -> commitState(third, 1, 2));

@@ -105,7 +105,7 @@ public record NodeSettings(
         public static Capacity computeForHeap(long heapBytes) {
             return new Capacity(
                     (int) Math.min(heapBytes / 2048, 16_000_000),
-                    Math.clamp(heapBytes / 10, 40L << 20, 512L << 20),
+                    Math.clamp(heapBytes / 10, Math.min(40L << 20, heapBytes / 8), 512L << 20),
                     256L << 20,
                     (int) Math.min(heapBytes / 16, 256 << 20));
         }

@@ -32,6 +32,15 @@ class MemoryPoolTest {
         assertThat(pool.getMaxBytes()).isLessThan((heapMib << 20) * 6 / 10);
     }
 
+    /** A node of 512 MiB has this heap. Frames that are being decoded and the jobs of workers are outside the pool. */
+    @Test
+    void leavesAQuarterOfASmallHeapFree() {
+        long heapBytes = 222 << 20;
+
+        assertThat(new MemoryPool(Capacity.computeForHeap(heapBytes)).getMaxBytes())
+                .isLessThan(heapBytes * 3 / 4);
+    }
+
     @Test
     void eachAccountReachesItsMaximumBesideAFullRedoWindow() {
         MemoryPool pool = new MemoryPool(SMALLEST_CAPACITY);

@@ -54,4 +54,4 @@ Wall clocks do not help, because an outage may last for any time. Only the opera
 | A node always leaves its branch for an active one | 5 |
 | A node leaves its branch for an inactive one | 1 |
 | Handshakes under a conflicting member id count | 1 |
-| A running node believes another branch's report of a loss on its disk | 0: no scenario covers this rule |
+| A running node believes another branch's report of a loss on its disk | 1, in `BranchReportScenarioTest` |

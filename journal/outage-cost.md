@@ -86,8 +86,8 @@ That combination has not run on 32 cores.
 | Variant | Seeds of 1 to 300 that fail | Scripted test that fails |
 |---|---|---|
 | One receipt confirms the whole batch | 157 | `receiptForOneProposalConfirmsNoOtherInItsBatch` |
-| A receipt for any position of the group counts | 27 | None |
-| A receipt counts as a vote | 28, from 29 | None |
+| A receipt for any position of the group counts | 27 | `receiptForAnEarlierPositionConfirmsNoProposal` |
+| A receipt counts as a vote | 28, from 29 | `receiptDoesNotCountForTheMajority` |
 
 ## Wrong guesses and options
 

@@ -32,8 +32,7 @@ With `-Dkopra.upgradeProbability=1` and seeds 1 to 30, at the commit "Export the
 | `label_raised_at_start` | Seed 9, and only as a node that stays down. The fault now also fails at any refusal before a finalization |
 | `frame_version_ignored` | No seed, since the map arrives first unless it is lost. `UpgradeScenarioTest.versionOutlivesTheMapThatHasRaisedIt` catches it |
 | `map_not_raised_again` | The same test |
-
-Not tried: a variant that leaves open frames unflushed when the version rises.
+| Open frames stay unflushed when the version rises | `UpgradeScenarioTest.openFramesAreSentWhenAFrameRaisesTheVersion` |
 
 ## Failures on the way
 

@@ -72,4 +72,4 @@ Half of the simulator's seeds use timers. Two faults are new: a minority's wall 
 | A restore of the cluster drops the timers | `BackupSimulationTest`, variant `DROPS_TIMERS` |
 | Only the home fires | None of 50 seeds; `TimerScenarioTest.successorFiresWithinASecondAfterTheLeadersLoss` |
 | Clock samples never expire | `TimerScenarioTest.wrongClocksOfDifferentTimesFormNoMajority` |
-| A restart ignores the replicas that it has replayed | None of 50 seeds, and no scenario. Their write-back probably indexes them soon, so the variant would only be late; the seeds do not check delays |
+| A restart ignores the replicas that it has replayed | None of 50 seeds, since a write-back indexes them soon after the start; `TimerScenarioTest.restartFollowsATimerThatOnlyTheWalHas` |

@@ -81,5 +81,5 @@ An incremental backup skips a group whose position and id are unchanged. It cann
 | Answers never close the window; one voter's answer clears it | `SavedCopyScenarioTest` |
 | A save omits the entries on the heap | `ForkSimulationTest` |
 | A rejected side of a fork takes no mark | `rejectedReplicaServesNoLocalRead…`. The first test for it sent one read, which lacked the clock evidence to be local |
-
-No test covers the comparison in `EntryReplay`, or takes a real backup after a rejection.
+| `RowReplay` compares no history ids | `RowReplayTest` |
+| No empty entry, with a real incremental backup | `RejectedRowsBackupTest` |

@@ -41,5 +41,5 @@ repeated with a new id. A backup without `started/ID` is no base.
 ## Tests
 
 `CommitProtocolTest.deleteFreesAFullRepositoryAfterAFailedCreate`. The tests with `WithoutWrites` in their names repeat the faults at each operation and
-the interleavings for a delete whose writes all fail. `ObjectStoreTest.putObjectOnceIsNotRetried`. No test runs the four commands at once that the second
-catalog is for.
+the interleavings for a delete whose writes all fail. `ObjectStoreTest.putObjectOnceIsNotRetried`. `deleteWithoutWritesKeepsThePacksOfBackupsThatAreReplacedDuringIt`
+runs two creates and two deletes during such a delete, and loses a pack without the second catalog.

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.PeerStatus;
 import io.kopra.core.environment.SyncWatermark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -130,8 +132,11 @@ public final class MappedSyncWatermark implements SyncWatermark {
     }
 
     /** Creates the file again if it was deleted, as systemd's {@code RemoveIPC} does. Called on the event loop. */
-    void restoreFile() {
-        if (ownLink != null && Files.notExists(resolveFile(ownLink))) {
+    void restoreFile(NodeStatus status) {
+        // A grant shows that no later process of this member has run, whose watermark the deleted file could have been.
+        boolean isLatestProcess =
+                status.getPeersCount() == 0 || status.getPeersList().stream().anyMatch(PeerStatus::getHasGrant);
+        if (isLatestProcess && ownLink != null && Files.notExists(resolveFile(ownLink))) {
             replaceFile(ownLink);
             if (problem == null) {
                 LOGGER.warning("Restored the missing sync watermark " + resolveFile(ownLink));

@@ -5,7 +5,6 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
-import io.kopra.api.proto.PeerStatus;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.environment.DataLossHandler;
 import io.kopra.core.environment.Environment;
@@ -195,7 +194,7 @@ final class NodeInstance {
         monitor.recordDraining();
         reactor.submitEvent(Priority.CONTROL, () -> {
             rpcServer.setServing(false);
-            restoreSyncWatermark(node.getStatus());
+            syncWatermark.restoreFile(node.getStatus());
         });
         rpcServer.drainGrpcConnections();
         if (!requests.drainRequests(DRAIN_TIMEOUT)) {
@@ -330,19 +329,12 @@ final class NodeInstance {
             NodeStatus status = readStatus().build();
             monitor.publishStatus(status);
             node.drainSlowRequests().forEach(LOGGER::info);
-            restoreSyncWatermark(status);
+            syncWatermark.restoreFile(status);
             rpcServer.setServing(monitor.isReady());
             nextStatusNanos = nowNanos
                     + (status.getState() == NodeState.RUNNING ? STATUS_INTERVAL_NANOS : STARTING_STATUS_INTERVAL_NANOS);
         }
         return Math.min(dueNanos, nextStatusNanos);
-    }
-
-    /** A grant shows that no later process of this member has run, whose watermark the deleted file could have been. */
-    private void restoreSyncWatermark(NodeStatus status) {
-        if (status.getPeersCount() == 0 || status.getPeersList().stream().anyMatch(PeerStatus::getHasGrant)) {
-            syncWatermark.restoreFile();
-        }
     }
 
     @SuppressWarnings("ReferenceEquality") // Runs in each iteration, and equals() would compare every shard.

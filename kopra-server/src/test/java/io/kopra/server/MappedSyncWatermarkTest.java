@@ -3,6 +3,8 @@ package io.kopra.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kopra.api.proto.NodeStatus;
+import io.kopra.api.proto.PeerStatus;
 import io.kopra.core.environment.SyncWatermark;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,11 +46,27 @@ class MappedSyncWatermarkTest {
         watermark.recordSync(7, 99);
         MappedSyncWatermark.deleteWatermark(dataDirectory);
 
-        watermark.restoreFile();
+        watermark.restoreFile(NodeStatus.getDefaultInstance());
 
         assertWatermark(openWatermark(dataDirectory, 1), 7, 99);
         watermark.recordSync(7, 100);
         assertWatermark(openWatermark(dataDirectory, 1), 7, 100);
+    }
+
+    @Test
+    void restoresADeletedFileOnlyWithAGrant() throws IOException {
+        MappedSyncWatermark watermark = MappedSyncWatermark.openWatermark(dataDirectory);
+        watermark.selectMember(clusterId, 1, ADDRESS);
+        watermark.recordSync(7, 99);
+        MappedSyncWatermark.deleteWatermark(dataDirectory);
+        NodeStatus.Builder status = NodeStatus.newBuilder().addPeers(PeerStatus.getDefaultInstance());
+
+        watermark.restoreFile(status.build());
+        assertThat(openWatermark(dataDirectory, 1).getRunId()).isZero();
+
+        watermark.restoreFile(
+                status.addPeers(PeerStatus.newBuilder().setHasGrant(true)).build());
+        assertWatermark(openWatermark(dataDirectory, 1), 7, 99);
     }
 
     @Test

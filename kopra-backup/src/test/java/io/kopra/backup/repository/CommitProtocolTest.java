@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -441,6 +442,27 @@ class CommitProtocolTest {
                     reportedIds.remove(NEW_ID);
                     createBackup(repository, createManifest(LATER_ID, NEW_ID, BASE_ID));
                 });
+    }
+
+    /** Before each of the delete's two passes reads a backup's indexes, a create inherits its packs, and another delete removes it. */
+    @Test
+    void deleteWithoutWritesKeepsThePacksOfBackupsThatAreReplacedDuringIt() {
+        Map<String, String> successorIdsById = new ConcurrentHashMap<>(Map.of(BASE_ID, NEW_ID, NEW_ID, LATER_ID));
+        Repository racing = new Repository(new FailingStore(store, _ -> false, name -> {
+            IndexName index = IndexName.parseName(name);
+            String successorId = index == null ? null : successorIdsById.remove(index.backupId());
+            if (index != null && successorId != null) {
+                createBackup(repository, createManifest(successorId, index.backupId()));
+                deleteBackup(repository, index.backupId());
+            }
+            return false;
+        }));
+
+        BackupDeleter.Result result = deleteWithoutWrites(racing, OLDEST_ID);
+
+        assertThat(reportedIds).containsExactly(LATER_ID);
+        checkBackups();
+        assertThat(result.keptPacksReason()).contains("another command has changed the backups");
     }
 
     @Test

@@ -239,6 +239,51 @@ class ReturnScenarioTest {
     }
 
     @Test
+    void receiptForAnEarlierPositionConfirmsNoProposal() {
+        returnWithoutLastShard(A);
+        script.runFor(LEASE_NANOS);
+        String groupId = listGroups(true).getLast();
+        List<Frame> receipts = new ArrayList<>();
+        Runnable stopCapture = script.addRule(transmission -> {
+            if (transmission.getSender().getSite() == A
+                    && transmission.getReceiver().getSite() == C
+                    && !transmission.getFrame().getReplicaMessages().isEmpty()) {
+                receipts.add(transmission.getFrame());
+            }
+        });
+        script.awaitSuccesses(List.of(script.submit(C, script.createWrite(groupId))));
+        stopCapture.run();
+        script.dropMessages(sent -> sent.receiverSite() == A);
+
+        ScriptedCluster.PendingResponse response = script.submit(C, script.createWrite(groupId));
+        script.runFor(ROUND_TRIP_NANOS / 2);
+        assertThat(receipts).isNotEmpty();
+        receipts.forEach(script.getMachine(C)::deliverFrame);
+        script.runFor(2 * ROUND_TRIP_NANOS);
+
+        assertThat(response.isAnswered()).isFalse();
+    }
+
+    @Test
+    void receiptDoesNotCountForTheMajority() {
+        returnWithoutLastShard(A);
+        script.runFor(LEASE_NANOS);
+        String groupId = listGroups(true).getLast();
+        // D and E accept nothing, so B and C are the only votes.
+        script.dropMessages(sent -> sent.receiverSite() == D || sent.receiverSite() == E);
+        long commitPosition = script.describeReplica(groupId, C).getCommitPosition();
+        script.sentMessages.clear();
+
+        script.submit(C, script.createWrite(groupId));
+        script.runFor(3 * ROUND_TRIP_NANOS / 2);
+
+        assertThat(script.sentMessages)
+                .anyMatch(sent ->
+                        sent.senderSite() == A && sent.body() instanceof Accepted accepted && accepted.isMark());
+        assertThat(script.describeReplica(groupId, C).getCommitPosition()).isEqualTo(commitPosition);
+    }
+
+    @Test
     void siteOnStandbyIsTheHomeOfTheGroupsThatItsClientsCreate() {
         returnWithoutLastShard(C);
         long forwardedCount = script.getCounter(C, "forwarded_requests");

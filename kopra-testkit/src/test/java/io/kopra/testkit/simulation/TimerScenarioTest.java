@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.Key;
 import io.kopra.api.TimerChanges;
 import io.kopra.api.proto.Request;
+import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.SimulatedClock;
 import io.kopra.testkit.simulation.workload.Action;
 import java.time.Duration;
@@ -56,6 +57,23 @@ class TimerScenarioTest {
 
         assertPunctual(call);
         script.auditCluster();
+    }
+
+    /** A write-back indexes the timer soon after the restart, but the node must follow it before that. */
+    @Test
+    void restartFollowsATimerThatOnlyTheWalHas() {
+        scheduleCall(GROUP_ID, 5_000);
+        script.runFor(LEASE_NANOS);
+        Machine machine = script.getMachine(A);
+        List<Runnable> restarts =
+                script.cluster.getMachines().stream().map(Machine::killProcess).toList();
+        script.runFor(5 * LEASE_NANOS);
+        long writtenCount = script.getCounter(A, "written_headers");
+
+        restarts.forEach(Runnable::run);
+        script.runUntil(() -> machine.getStatus() != null && machine.getStatus().getOldestDueTimerAgeMillis() > 0);
+
+        assertThat(script.getCounter(A, "written_headers")).isEqualTo(writtenCount);
     }
 
     @Test

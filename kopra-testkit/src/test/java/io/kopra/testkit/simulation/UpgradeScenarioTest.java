@@ -18,9 +18,11 @@ import io.kopra.api.proto.UpgradeFinalization;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.model.SupportedVersions;
+import io.kopra.core.proto.Frame;
 import io.kopra.testkit.simulation.check.VersionChecker;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.MachineData;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +94,38 @@ class UpgradeScenarioTest {
 
         script.getMachine(C).installBuild(OLD_BUILD);
         script.runUntil(script.getMachine(C)::isBuildRefused);
+    }
+
+    /** A frame that stayed open could get messages of the new version under the previous version's header. */
+    @Test
+    void openFramesAreSentWhenAFrameRaisesTheVersion() {
+        installBuild(NEW_BUILD, A, B, C, D, E);
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        Machine leader = script.getMachine(A);
+        List<Frame> receivedFrames = new ArrayList<>();
+        List<Long> oldFrameSendNanos = new ArrayList<>();
+        script.addRule(transmission -> {
+            if (transmission.getReceiver().equals(leader)) {
+                receivedFrames.add(transmission.getFrame());
+            } else if (transmission.getSender().equals(leader)
+                    && transmission.getFrame().getClusterVersion() == OLD_BUILD.highest()) {
+                oldFrameSendNanos.add(script.getNowNanos());
+            }
+        });
+        // The lazy messages that announce this commit are in open frames.
+        script.submit(A, script.createWrite(GROUP_ID)).awaitResponse();
+        oldFrameSendNanos.clear();
+        long raiseNanos = script.getNowNanos();
+
+        // A frame without a map, because the adoption of a map sends the open frames too.
+        leader.deliverFrame(receivedFrames.getLast().toBuilder()
+                .setClusterVersion(NEW_BUILD.highest())
+                .build());
+        script.runFor(ScriptedCluster.ROUND_TRIP_NANOS / 3);
+
+        // The iteration takes well under 2 ms of simulated time, and a lazy message may wait for 20 ms.
+        assertThat(oldFrameSendNanos).isNotEmpty().allMatch(sendNanos -> sendNanos - raiseNanos < 2_000_000);
     }
 
     @Test

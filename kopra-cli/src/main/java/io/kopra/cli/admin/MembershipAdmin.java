@@ -109,13 +109,24 @@ public final class MembershipAdmin {
             statuses.compute(result.member().getMemberId(), (_, _) -> status);
         }
         if (newest != null) {
-            ShardMap fetched = awaitCall(admin.fetchShardMap(newest.getAddress(), timeout));
-            // A replaced node may have become empty since its status.
+            ShardMap fetched = fetchMapIfAvailable(newest.getAddress());
             shardMap = fetched.getVersion() > shardMap.getVersion() ? fetched : shardMap;
             admin.getStatuses(shardMap, NODE_TIMEOUT)
                     .forEach(result -> statuses.compute(result.member().getMemberId(), (_, _) -> result.value()));
         }
         return new View(shardMap, statuses);
+    }
+
+    /** Returns a map of version 0 if the node has restarted, or has given up its map, since its status. */
+    private ShardMap fetchMapIfAvailable(String address) throws InterruptedException {
+        try {
+            return fetchShardMap(address);
+        } catch (KopraException e) {
+            if (e.getCode() != ErrorCode.UNAVAILABLE) {
+                throw e;
+            }
+            return ShardMap.getDefaultInstance();
+        }
     }
 
     public ShardMap fetchShardMap(String address) throws InterruptedException {
@@ -147,8 +158,8 @@ public final class MembershipAdmin {
                     continue;
                 }
                 nextAddresses.addAll(status.getConflictingMapAddressesList());
-                ShardMap shardMap = fetchShardMap(result.member().getAddress());
-                if (MapConflicts.haveConflict(selected, shardMap)) {
+                ShardMap shardMap = fetchMapIfAvailable(result.member().getAddress());
+                if (shardMap.getVersion() > 0 && MapConflicts.haveConflict(selected, shardMap)) {
                     conflictingAddresses.add(result.member().getAddress());
                     shardMap.getMembersList().forEach(member -> nextAddresses.add(member.getAddress()));
                 }

@@ -488,6 +488,7 @@ final class MapPlanner {
         for (Member member : editor.listMembers()) {
             if (member.getState() == MemberState.LEAVING
                     && member.getMemberId() != shardMap.getRecoveryMemberId()
+                    && observations.isObserved(member.getMemberId())
                     && !observations.hasUncheckedShards(member.getMemberId())
                     && IntStream.range(0, shardMap.getShardsCount())
                             .noneMatch(index -> ShardRecords.isKeptBy(

@@ -30,6 +30,11 @@ record Observations(
         return liveReports.containsKey(memberId);
     }
 
+    /** Returns false while a probe has yet to show whether the member runs. */
+    boolean isObserved(int memberId) {
+        return isLive(memberId) || downIds.contains(memberId) || admissionRequests.containsKey(memberId);
+    }
+
     /** Returns whether the member was forced to start, and serves no group until a map has removed one side. */
     boolean isForced(int memberId) {
         return skippedIds.containsKey(memberId);

@@ -324,7 +324,7 @@ final class Roles {
         LogPageApplier pageApplier =
                 new LogPageApplier(runtime, localVoter, batches, replicas, replicaLog, entryRetirer, catchUpQueries);
         outboxes = new OutboxDispatcher(
-                new NodeOutboxHost(runtime, localVoter, replicas, this::submitCall),
+                new NodeOutboxHost(runtime, localVoter, replicas, clocks.getWallClocks(), this::submitCall),
                 runtime.getAccount(MemoryUse.DELIVERIES),
                 OutboxDispatcher.DEFAULT_MAX_STREAM_COUNT);
         waitingOutboxes =

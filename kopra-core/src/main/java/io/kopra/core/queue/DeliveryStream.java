@@ -112,7 +112,7 @@ final class DeliveryStream {
      *
      * @param isInherited whether an earlier stream or leader may have sent the message
      */
-    Delivery.Builder startDelivery(String senderGroupId, Payload payload, boolean isInherited, long wallMillis) {
+    Delivery.Builder startDelivery(String senderGroupId, Payload payload, boolean isInherited, long majorityMillis) {
         Delivery.Builder delivery = Delivery.newBuilder()
                 .setSenderGroupId(senderGroupId)
                 .setSequence(payload.sequence())
@@ -122,7 +122,7 @@ final class DeliveryStream {
                 .setIsBroadcast(payload.isBroadcast())
                 .setIsRedelivery(isInherited || !OutboxKeys.isBefore(attemptedSequence, payload.sequence()));
         delivery.setMayBeDeferred(!delivery.getIsRedelivery()
-                || wallMillis - payload.message().getEnqueuedMillis() < MAX_DEFERRAL.toMillis());
+                || majorityMillis - payload.message().getEnqueuedMillis() < MAX_DEFERRAL.toMillis());
         if (!unacknowledgedSequences.isEmpty()) {
             delivery.setPredecessor(unacknowledgedSequences.getLast());
         }

@@ -2,6 +2,7 @@ package io.kopra.core.queue;
 
 import io.kopra.api.RowReader;
 import io.kopra.api.proto.Response;
+import io.kopra.core.clock.WallClocks;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Call;
@@ -17,6 +18,7 @@ public record NodeOutboxHost(
         NodeRuntime runtime,
         LocalVoter localVoter,
         ReplicaCache replicas,
+        WallClocks wallClocks,
         BiConsumer<Call, Consumer<Response>> callSubmitter)
         implements OutboxHost {
     @Override
@@ -27,6 +29,11 @@ public record NodeOutboxHost(
     @Override
     public long getWallMillis() {
         return runtime.environment().clock().getWallMillis();
+    }
+
+    @Override
+    public long getMajorityMillis() {
+        return wallClocks.getLastConfirmedMillis();
     }
 
     @Override

@@ -12,6 +12,9 @@ public interface OutboxHost {
 
     long getWallMillis();
 
+    /** Returns a time that the wall clocks of a majority of the sites have shown, or 0 if none is known. */
+    long getMajorityMillis();
+
     void scheduleAfter(long delayNanos, Runnable action);
 
     /** Returns whether the group's shard has ever been recovered from a lost majority. */

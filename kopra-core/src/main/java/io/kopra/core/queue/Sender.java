@@ -349,7 +349,7 @@ final class Sender {
                         .setGroupId(stream.getReceiverGroupId())
                         .setTimeoutMillis(CALL_TIMEOUT_MILLIS + payload.sizeBytes() / BYTES_PER_MILLISECOND))
                 .setIsPrivileged(true)
-                .setDelivery(stream.startDelivery(groupId, payload, isInherited(payload), host.getWallMillis())
+                .setDelivery(stream.startDelivery(groupId, payload, isInherited(payload), host.getMajorityMillis())
                         .setGeneration(generation))
                 .build();
         budget.startDelivery();

@@ -7,6 +7,7 @@ import io.kopra.core.cluster.Topology;
 import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.environment.MemoryAccount;
 import io.kopra.core.environment.MemoryUse;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.Call;
 import io.kopra.core.replica.ReplicaCache;
@@ -148,12 +149,14 @@ public final class CallTable {
         }
     }
 
-    /** A map that starts a branch shares its version with no other. */
+    /** A map that starts a branch shares its version with no other. Before cluster version 3, no other node learns that it must start one. */
     private boolean mayForkShardMap(PendingCall call) {
         return call.isForSystemGroup()
                 && call.getRequest().hasCommit()
                 && !call.getCall().getStartsMapBranch()
                 && !call.isExecuting()
+                && (call.getOrigin().sender() == null
+                        || runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7))
                 && topology.hasForcedSystemVoter();
     }
 

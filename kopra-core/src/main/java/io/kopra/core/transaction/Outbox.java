@@ -42,7 +42,8 @@ final class Outbox {
                 .setAuthority(authority)
                 .setShardGeneration(sequence.getShardGeneration())
                 .setProposerId(sequence.getProposerId())
-                .setEnqueuedMillis(entry.getContext().wallMillis());
+                .setEnqueuedMillis(Math.max(
+                        entry.getContext().wallMillis(), entry.getContext().majorityMillis()));
         if (firedTimer != null) {
             outboxMessage.setFiredTimer(firedTimer);
         }

@@ -67,6 +67,19 @@ class MapPlannerTest {
     }
 
     @Test
+    void drainedNodeIsRemovedOnlyAfterAProbe() {
+        applyChange(MembershipChange.newBuilder().setDrain("a0"));
+        settleMap();
+        applyChange(MembershipChange.newBuilder().setDecommission("a0"));
+
+        shardMap = MapPlanner.planMap(shardMap, Observations.NONE);
+        settleMap();
+
+        assertThat(shardMap.getMembersCount()).isEqualTo(9);
+        assertThat(shardMap.getRemovedAddressesList()).isEmpty();
+    }
+
+    @Test
     void wipedNodeReturnsWithAllItsNewMembers() {
         siblingAddresses = List.of("b0:2", "b0:3");
         planOnce(Map.of(getMember("b0").getMemberId(), 1L));

@@ -89,6 +89,24 @@ class OutboxDispatcherTest {
     }
 
     @Test
+    void wrongClocksOfTheLeaderEndNoDeferral() {
+        long offsetMillis = 2 * DeliveryStream.MAX_DEFERRAL.toMillis();
+        TestGroup sender = network.getGroup(SENDER_ID);
+        sender.leaderClockOffsetMillis = -offsetMillis;
+        sender.wallMillis -= offsetMillis;
+        network.isQuotaFull = true;
+        List.of("large", "last").forEach(argument -> network.sendMessage(argument, List.of(RECEIVER_ID)));
+        network.runForMillis(5_000);
+        network.leaderClockOffsetMillis = offsetMillis;
+        network.runForMillis(5_000);
+
+        network.isQuotaFull = false;
+        network.runForMillis(2_000);
+
+        assertThat(network.listApplied(RECEIVER_ID)).containsExactly("large", "last");
+    }
+
+    @Test
     void lastingRetryableRefusalMakesADeadLetter() {
         network.isQuotaFull = true;
         List.of("large", "last").forEach(argument -> network.sendMessage(argument, List.of(RECEIVER_ID)));

@@ -54,6 +54,7 @@ final class TestNetwork implements OutboxHost {
     long sentBytes;
     boolean isHandlerBroken;
     boolean isQuotaFull;
+    long leaderClockOffsetMillis;
     int deliveryCount;
     int redeliveryCount;
     long maxInFlightBytes;
@@ -134,6 +135,11 @@ final class TestNetwork implements OutboxHost {
 
     @Override
     public long getWallMillis() {
+        return getMajorityMillis() + leaderClockOffsetMillis;
+    }
+
+    @Override
+    public long getMajorityMillis() {
         return TestGroup.START_MILLIS + nowNanos / MILLISECOND;
     }
 

@@ -123,7 +123,8 @@ public final class AdminService extends AdminGrpc.AdminImplBase {
         runOnLoop(Priority.CONTROL, responses, onResult -> {
             Consumer<@Nullable RequestError> onFinished = error -> {
                 if (error == null) {
-                    onResult.accept(Objects.requireNonNull(node.getShardMap()));
+                    // A node that is empty, or is giving up its disk, acknowledges a selection and a notification.
+                    onResult.accept(Objects.requireNonNullElse(node.getShardMap(), ShardMap.getDefaultInstance()));
                 } else {
                     boolean isRefusal = error.getCode() == ErrorCode.INVALID_REQUEST;
                     sendError(

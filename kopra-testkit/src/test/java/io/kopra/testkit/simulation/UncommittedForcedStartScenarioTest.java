@@ -17,8 +17,11 @@ import io.kopra.api.proto.NodeState;
 import io.kopra.api.proto.NodeStatus;
 import io.kopra.api.proto.ReplicaLimit;
 import io.kopra.api.proto.RequestError;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.model.SupportedVersions;
+import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.MembershipMessage;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.wire.RecordCodec;
@@ -210,6 +213,34 @@ class UncommittedForcedStartScenarioTest {
         script.runFor(10 * LEASE_NANOS);
         assertThat(script.changeMembership(C, change)).isNull();
         restartSkipped.run();
+        moves.auditCluster();
+    }
+
+    /** The forced node leads the system group, and the controller sends its maps as release 0.6.0 does. */
+    @Test
+    void forcedStartOfTheSystemGroupsLeaderEndsBeforeClusterVersion3() {
+        script = ScriptedCluster.startWithBuild(new SupportedVersions(ClusterVersions.RELEASE_0_7 - 1));
+        moves = new MoveScript(script);
+        assertThat(script.changeMembership(C, MembershipChange.newBuilder().setDeclareRollback(true)))
+                .isNull();
+        script.runFor(2 * LEASE_NANOS);
+        script.addRule(transmission -> {
+            Frame.Builder frame = transmission.getFrame().toBuilder();
+            frame.getNodeMessagesBuilderList().stream()
+                    .filter(message -> message.getForwardedCall().hasCall())
+                    .forEach(message ->
+                            message.getForwardedCallBuilder().getCallBuilder().clearStartsMapBranch());
+            transmission.replaceFrame(frame.build());
+        });
+        List<Runnable> restarts = List.of(stopSkippedPeer(A), stopSkippedPeer(D));
+        script.getMachine(C).cutPower().run();
+
+        forceStart(C);
+        script.runFor(20 * LEASE_NANOS);
+
+        assertThat(getStatus(C).getWaitingReason()).isEmpty();
+        script.commitWrite(C);
+        restarts.forEach(Runnable::run);
         moves.auditCluster();
     }
 

@@ -141,6 +141,9 @@ class AccessControlTest {
                     .get()
                     .asString()
                     .contains("is revoked");
+            assertThat(client.commitWrites("group", Writes.getDefaultInstance(), Duration.ofSeconds(1)))
+                    .as("the commit after the first refusal")
+                    .isNotInstanceOf(CommitOutcome.Committed.class);
         }
     }
 

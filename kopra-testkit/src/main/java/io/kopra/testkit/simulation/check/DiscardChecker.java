@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Checks that each announced entry of one group is still on a disk or in a saved copy, unless the last disk that could
@@ -28,14 +29,16 @@ final class DiscardChecker {
 
     /** Excuses the entries that {@code replicasBefore} can rebuild, and {@code replicasAfter} cannot. */
     void recordDestruction(Collection<VoterImage> replicasBefore, Collection<VoterImage> replicasAfter) {
-        destroyedNodes.addAll(Sets.difference(collectHeldNodes(replicasBefore), collectHeldNodes(replicasAfter)));
+        recordDestruction(replicasBefore, replicasAfter, _ -> true);
     }
 
-    /** Like {@link #recordDestruction}, for only the entries in the rows at {@code rowsNodes}. */
-    void recordPendingDiscard(
-            Collection<VoterImage> replicasBefore, Collection<VoterImage> replicasAfter, List<HistoryNode> rowsNodes) {
+    /** Excuses only those of the destroyed entries that match {@code nodeFilter}. */
+    void recordDestruction(
+            Collection<VoterImage> replicasBefore,
+            Collection<VoterImage> replicasAfter,
+            Predicate<HistoryNode> nodeFilter) {
         Sets.difference(collectHeldNodes(replicasBefore), collectHeldNodes(replicasAfter)).stream()
-                .filter(node -> rowsNodes.stream().anyMatch(node::isPrefixOf))
+                .filter(nodeFilter)
                 .forEach(destroyedNodes::add);
     }
 

@@ -121,7 +121,11 @@ final class DurabilityChecker {
     private static boolean continuesMap(HistoryNode node, HistoryNode replaced) {
         ShardMap shardMap = findMap(node);
         ShardMap replacedMap = findMap(replaced);
-        return shardMap != null && replacedMap != null && MapBranches.descendsFrom(shardMap, replacedMap);
+        // descendsFrom compares only branch ids and versions, so it also accepts another map with the same version.
+        return shardMap != null
+                && replacedMap != null
+                && MapBranches.descendsFrom(shardMap, replacedMap)
+                && (shardMap.getVersion() > replacedMap.getVersion() || shardMap.equals(replacedMap));
     }
 
     /** Returns the map in the only user row of the system group at {@code node}, or null. */

@@ -1,11 +1,14 @@
 package io.kopra.testkit.simulation.check;
 
+import com.google.common.collect.Maps;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The discards of one group that running processes may have decided before a fault, and sync after it. The same record would
@@ -19,8 +22,16 @@ final class PendingDiscards {
      */
     private record Limits(long stablePosition, long rowsPosition) {}
 
-    /** {@code limits} are from before a fault destroyed the rows at {@code rowsNode}. */
-    private record Permit(int memberId, Limits limits, HistoryNode rowsNode) {}
+    /**
+     * {@code limits} are from before a fault destroyed the rows at {@code rowsNode}.
+     *
+     * @param survivingRows by member id, the rows that the fault has left, and that no pending discard has dropped
+     */
+    private record Permit(int memberId, Limits limits, HistoryNode rowsNode, Map<Integer, HistoryNode> survivingRows) {
+        boolean coversNode(HistoryNode node) {
+            return node.isPrefixOf(rowsNode) && survivingRows.values().stream().noneMatch(node::isPrefixOf);
+        }
+    }
 
     private final Map<Integer, Limits> limitsByMemberId = new HashMap<>();
     private final List<Permit> permits = new ArrayList<>();
@@ -49,22 +60,35 @@ final class PendingDiscards {
         permits.removeIf(permit -> permit.memberId == memberId);
     }
 
-    void recordDestroyedRows(HistoryNode rowsNode) {
-        limitsByMemberId.forEach((memberId, limits) -> permits.add(new Permit(memberId, limits, rowsNode)));
+    void recordDestroyedRows(HistoryNode rowsNode, Map<Integer, VoterImage> replicasAfter) {
+        Map<Integer, HistoryNode> survivingRows = new HashMap<>(Maps.transformValues(
+                Maps.filterValues(replicasAfter, replica -> replica.hasRows), replica -> replica.committedNode));
+        limitsByMemberId.forEach(
+                (memberId, limits) -> permits.add(new Permit(memberId, limits, rowsNode, survivingRows)));
     }
 
-    /** Returns the states of the destroyed rows on which the member may have based {@code record}. */
-    List<HistoryNode> listReliedOnRows(int memberId, GroupRecord record) {
+    /**
+     * Called before the member's {@code record} is applied. Returns a test of whether a fault would have destroyed the last copy
+     * of an entry if {@code record} had preceded it, or null if the member cannot have decided {@code record} before a fault.
+     */
+    @Nullable
+    Predicate<HistoryNode> recordDiscard(int memberId, GroupRecord record) {
         long position = Math.max(record.getStablePosition(), record.getSkip().getPosition());
         if (permits.isEmpty() || position == 0 || record.hasReset() || record.hasInstalledState()) {
-            return List.of();
+            return null;
         }
-        return permits.stream()
+        List<Permit> matchingPermits = permits.stream()
                 .filter(permit -> permit.memberId == memberId
                         && position <= permit.limits.stablePosition
                         && position <= permit.rowsNode.position
                         && (!record.getDropsRows() || position <= permit.limits.rowsPosition))
-                .map(Permit::rowsNode)
                 .toList();
+        if (matchingPermits.isEmpty()) {
+            return null;
+        }
+        if (record.getDropsRows()) {
+            matchingPermits.forEach(permit -> permit.survivingRows.remove(memberId));
+        }
+        return node -> matchingPermits.stream().anyMatch(permit -> permit.coversNode(node));
     }
 }

@@ -170,31 +170,33 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     private void checkDurableRecord(int memberId, long sequence, GroupRecord record) {
         GroupChecks checks = getChecks(record.getGroupId());
         checks.consensus.saveImage(memberId, sequence);
-        List<HistoryNode> rowsNodes = checks.pendingDiscards.listReliedOnRows(memberId, record);
-        List<VoterImage> replicasBefore = rowsNodes.isEmpty()
+        Predicate<HistoryNode> isExcused = checks.pendingDiscards.recordDiscard(memberId, record);
+        List<VoterImage> replicasBefore = isExcused == null
                 ? List.of()
                 : checks.consensus.listReplicas().stream()
                         .map(VoterImage::copyImage)
                         .toList();
         checks.consensus.checkDurableRecord(memberId, record);
-        if (!rowsNodes.isEmpty()) {
-            checks.discards.recordPendingDiscard(replicasBefore, checks.consensus.listReplicas(), rowsNodes);
+        if (isExcused != null) {
+            checks.discards.recordDestruction(replicasBefore, checks.consensus.listReplicas(), isExcused);
         }
     }
 
     /**
      * Only the sources of the system group count after a loss. {@link #recordDestruction} takes those from the damaged disk's
-     * map, which may still name a member that has left.
+     * map, which may still name a member that has left. No entry from after the last permitted loss is excused.
      */
     private void excuseReleasedMaps(int memberId) {
         GroupChecks checks = getChecks(ShardRecords.SYSTEM_GROUP_ID);
-        Shard record = getEpochs(ShardRecords.SYSTEM_GROUP_ID).getAdoptedRecord(memberId);
+        ShardEpochs epochs = getEpochs(ShardRecords.SYSTEM_GROUP_ID);
         if (checks.consensus.hasPermittedLoss()
-                && ShardRecords.streamCopySourceIds(record).noneMatch(id -> id == memberId)) {
+                && ShardRecords.streamCopySourceIds(epochs.getAdoptedRecord(memberId))
+                        .noneMatch(id -> id == memberId)) {
             Map<Integer, VoterImage> replicas = checks.consensus.collectReplicas();
             checks.discards.recordDestruction(
                     replicas.values(),
-                    Maps.filterKeys(replicas, id -> id != memberId).values());
+                    Maps.filterKeys(replicas, id -> id != memberId).values(),
+                    node -> node.lossCount < epochs.getLossCount());
         }
     }
 
@@ -323,7 +325,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             Map<Integer, VoterImage> replicasAfter = checks.consensus.collectReplicas();
             VoterImage changed = replicas.get(memberId);
             if (changed != null && changed.hasRows && !changed.equals(replicasAfter.get(memberId))) {
-                checks.pendingDiscards.recordDestroyedRows(changed.committedNode);
+                checks.pendingDiscards.recordDestroyedRows(changed.committedNode, replicasAfter);
             }
             if (countsAllDisks && !ShardRecords.isSystemGroup(groupId)) {
                 checks.discards.recordDestruction(

@@ -44,10 +44,23 @@ class DurabilityCheckerTest {
         assertThat(lostMap.isDurable).isTrue();
     }
 
+    @Test
+    void rejectsAnotherMapWithTheVersionOfTheReplacedOne() {
+        checker.recordForcedStart();
+        checker.extendDurablePath(createAnnouncedNode(tree.getRoot(), 9), true);
+        ShardMap.Builder otherMap = ShardMap.newBuilder().setVersion(9).setLastMemberId(4);
+
+        assertViolates(
+                "lost commit", () -> checker.extendDurablePath(createAnnouncedNode(tree.getRoot(), otherMap), true));
+    }
+
     private static HistoryNode createAnnouncedNode(HistoryNode parent, long mapVersion) {
+        return createAnnouncedNode(parent, ShardMap.newBuilder().setVersion(mapVersion));
+    }
+
+    private static HistoryNode createAnnouncedNode(HistoryNode parent, ShardMap.Builder shardMap) {
         Mutation put = Mutations.createPut(
-                ByteString.copyFromUtf8("map"),
-                ShardMap.newBuilder().setVersion(mapVersion).build().toByteString());
+                ByteString.copyFromUtf8("map"), shardMap.build().toByteString());
         Entry entry = Entry.newBuilder()
                 .setEffects(Effects.newBuilder()
                         .addMutations(RowSpace.USER.encodeMutation(put))

@@ -1,74 +1,128 @@
 # Verdicts on the known bugs
 
-A model that wrote none of the earlier arguments read each bug below, to decide whether a fix is left to try. They are the known bugs of 0.6.0 that no fixer had been given, and twelve remainders of fixes.
+A model that wrote none of the fixes or arguments read those of each bug in the README's [known issues](../README.md#known-issues), to decide whether a fix is left to try.
+The verdicts rest on the journal and the manual. No "fix to try" has been built, so any of them may fail.
 
-A **limit** needs two runs that give a node the same disk and messages, and demand different answers, or a promise that every fix would break. A rare trigger or a costly fix is no limit.
-Where a verdict names a class, that code was read. The others, and each "fixed" that links to another model's entry, rest on the journal and the manual. No "fix to try" has been built.
+| Verdict | Meaning |
+|---|---|
+| Limit | Two runs give every deciding node the same disk and messages, and demand different answers; or every fix would break a promise. A rare trigger or a costly fix is no limit |
+| Attempt failed | A fix was built, and was worse than the bug. That is no proof |
+| Fix to try | At least one case of the bug has neither a proof nor a failed attempt of the named fix |
 
-The README omits three rows, which the manual states where they apply: `unfinished_restore_stops_deliveries` and `node_exceeds_memory_setting`, which are no bugs, and `old_node_acknowledges_ignored_timer`, which is one of release 0.5.0.
+## Open bugs
+
+A bug's name links to its entry, which has the full argument.
 
 | Bug | Verdict | Reason, or the fix |
 |---|---|---|
-| **Lost data and wrong answers** | | |
-| `forced_start_forks_shard_map` | Fixed | [Its entry](bugs/forced_start_forks_shard_map.md), and [the remainder](bugs/forced_start_commits_old_map_tail.md) |
-| `forced_start_drops_demoted_site_rows` | Fixed | [Its entry](bugs/forced_start_drops_demoted_site_rows.md) |
-| `lost_map_sets_restored_voters_aside`, `lost_map_leaves_shard_without_survivor` | Fixed | [Their entry](bugs/lost_map_sets_restored_voters_aside.md) |
-| `two_rollbacks_set_all_data_aside` | Fixed | [Its entry](bugs/two_rollbacks_set_all_data_aside.md). It was no error of the simulator |
-| `restored_leader_loses_commit_without_report` | Fix to try | The loss is that of `k3`. The silence is no limit: the follower still has the entry, and only the restored leader equals one that crashed. Keep each overwritten tail entry of a failed leader for a day, unreported, and let `fork` list them. A report would be false after most crashes |
+| **Lost data** | | |
+| [`restore_empties_group_created_by_read`](bugs/restore_empties_group_created_by_read.md) | Limit | 0.6.0 stored the same bytes for a group that was never written and one whose rows were deleted, and a restore must treat them differently |
+| [`k3_snapshot_with_disk_proof_loses_commit`](bugs/k3_snapshot_with_disk_proof_loses_commit.md) | Limit | The restored machine has the memory, disk and messages of one that was paused at the snapshot, which must vote while the third site is down |
+| [`fork_of_unequal_logs_goes_unnoticed`](bugs/fork_of_unequal_logs_goes_unnoticed.md) | Fix to try | [The proof](unequal-forks.md#logs-of-unequal-length) covers exact detection, but the open cases lose a copy that the node has already decided to save. Store the suspicion and each waiting save, and delay the discard, or save on another node, until the copy is durable |
+| [`restored_leader_loses_commit_without_report`](bugs/restored_leader_loses_commit_without_report.md) | Limit | Every disk and later message equals those after a leader's crash before its sync, which must not be reported |
 | `both_map_branches_accept_commits` | Limit | The old voters have the same disks and messages as after their own power loss in a partition, where they must serve. [That proof](map-branches.md) holds. A lease from the system shard only moves it to that shard's voters |
 | `recover_ignores_unreachable_replacement` | Limit | The replaced node was down at its replacement, so its disk equals that of a run without one. Every node that knows better is silent, and `recover` must work in that run |
-| `starting_node_believes_cluster_copy` | Fix to try | Believing is a limit: the copy sends what a rebooted peer would. Deleting is not. A starting node that hears of its removal could keep its data until an operator confirms it, or for the erasure period |
-| `upgrade_misses_map_conflict` | Fix to try | `MapBranches.migrateMap` has one map, so it cannot know the ancestry. But two maps of branch 0 can be compared when they meet: equal versions with different layouts, or a member that only the lower one has added, prove a conflict. Other conflicts left no evidence |
-| `k2_shared_stopped_clock_stale_read` | Limit | If every clock on the read's path omits the pause, the node's inputs equal those of a run without it, where the read must be local. `ClientConnection` already discounts a client on the node's machine. `read_policy: quorum` gives up the local read |
-| `undeclared_rollback_reuses_uids` | Limit | With snapshots of memory, all disks and processes are in a state that they once had, and IMAP sends no token. For disks alone, a new UIDVALIDITY at each new shard generation would do, but every power loss would then break the promise that UIDs last |
-| `lost_map_reverts_procedure_version` | Fix to try | "No survivor can know" holds only if none has seen the deployment. Record the active version in a file of each node, as for revocations, and deploy it again if the continued map has an older one. `force-start` and `select-map` usually leave such a node |
-| `recovery_loses_or_repeats_messages` | Limit in part | A message that only lost commits had enqueued cannot be recalled, and one whose sender has deleted it after the receiver's lost commit is on no disk. A fix to try for repeats: a sender's lost firing gets a new message id, so derive a timer's id from its scheduling entry |
-| `restore_loses_or_repeats_message_effects` | No bug | The command sets one group back, which undoes every later write, also those of messages. Their senders have deleted them. `restore --all` is the consistent form. Replaying them needs the change feed |
-| `backup_succeeds_on_unmounted_repository` | Fixed | [Its entry](bugs/backup_succeeds_on_unmounted_repository.md), although it was argued undetectable. A location's first backup remains; requiring `--new-repository` there would close that, and break scripts of 0.6.0 |
-| `status_omits_waiting_messages` | Fixed | [Its entry](bugs/status_omits_waiting_messages.md) |
-| `old_node_acknowledges_ignored_timer` | Limit | The node is release 0.5.0, which ignores the unknown field, and the client is the user's. No code of a later release is on the path |
-| `mail_uid_ranges_overlap_after_resets` | Fixed | [Its entry](bugs/mail_uid_ranges_overlap_after_resets.md). With clocks that differ it is a limit, since the restore has erased the lost range |
-| `erased_flag_missing_after_earlier_restore` | Limit | The earlier release stored the same bytes as for an empty result. Marking every old empty result as erased would be wrong for those |
-| `first_release_restore_after_rollback_keeps_refusal` | Fix to try | [Its proof](bugs/first_release_restore_after_rollback_keeps_refusal.md) shows only that no answer is exact. An unknown outcome is never wrong, and a generated id may get one anyway after its window. So the restore of a file without ids can forget generated ids' refusals |
-| `positions_fall_and_repeat` | Limit | After a loss, no survivor knows the highest position that was given out, so a jump by any constant is only probable. `requireAtLeast` has no history id to compare; one that takes an id is a feature |
-| `refused_read_leaves_procedure_state` | Fixed for thread-local state | [Its entry](bugs/refused_read_leaves_procedure_state.md). For other state, a fix to try is to let the read wait for memory instead of throwing |
-| `oneof_merge_keeps_index_entry` | Fixed for queries | [Its entry](bugs/oneof_merge_keeps_index_entry.md), which names the remainder |
-| `writeless_id_is_refused_over_grpc` | Fixed | [Its entry](bugs/resolve_commit_refuses_writeless_transaction.md) |
-| `upgrade_makes_unreplayable_dead_letters` | Fix to try | `Authorities.intersectAuthorities` rightly refuses the sender's authority, since the message crosses tenants. But nothing keeps an admin from replaying it with the admin's own, by an explicit option. Until then its content can be listed and sent again |
-| `reset_token_reverts_at_isolated_reader` | Limit | `LeaseGrantor` knows only this node's grants, so without a majority a node cannot know that no reader still serves the old token. A snapshot read must answer without one. Returning the old token instead would hide a real loss from it. The cost is one needless resynchronization |
+| `starting_node_believes_cluster_copy` | Limit | The node gets the same frames as from its rebooted cluster, whose removal of it must erase its data. [An attempt](recovery-limits.md) to keep the data broke that erasure |
+| [`upgrade_misses_map_conflict`](bugs/upgrade_misses_map_conflict.md) | Fix to try | The proof holds for unequal versions. Two different maps with one version prove a conflict, and are only never compared. Send the layout hash in the handshake while the map is in branch 0 |
+| `scrubber_keeps_leaders_corrupt_rows` | Fix to try | [The argument](recovery-limits.md#no-fix-is-possible-in-the-present-formats) assumes the present formats. Keep a digest of the rows in the group's state, and let the replica that matches it win |
+| `recovery_loses_or_repeats_messages` | Limit | A message that only lost commits had enqueued cannot be recalled, and one that its sender has deleted is on no disk. Preventing repeats [needs unbounded state](recovery-limits.md) in the receiver |
+| `restore_loses_or_repeats_message_effects` | Limit | The restore of a group must undo its later writes, also those of messages, and must leave other groups unchanged. `restore --all` is the consistent form |
+| [`backup_succeeds_on_unmounted_repository`](bugs/backup_succeeds_on_unmounted_repository.md) | Limit | A bare mount point equals a new directory, in which the first backup of a script for 0.6.0 must succeed |
+| [`restore_lease_is_not_exclusive`](bugs/restore_lease_is_not_exclusive.md) | Limit | A reader leaves no trace in such a store, and may restore into any cluster. The delete must remove the data in the run without that reader |
+| **Wrong answers** | | |
+| [`global_index_misses_rows_after_restore`](bugs/global_index_misses_rows_after_restore.md) | Fix to try | The obstacle is only the cost of a scan. After a recovery, or the restore of an index group, list the groups and run `RestoredIndexes` for each that has a registration |
+| `replaced_oneof_member_keeps_unique_value` | Fix to try | [No proof](bugs/oneof_merge_keeps_index_entry.md). Before it throws `DUPLICATE_KEY`, a writer can parse the row that holds the value, and rewrite that row if the member is gone |
+| `replaced_oneof_member_keeps_entry` | Attempt failed | [Reading each entry's row](bugs/oneof_merge_keeps_index_entry.md) made procedures of 0.6.0 exceed the limit on reads |
+| [`lost_map_reverts_procedure_version`](bugs/lost_map_reverts_procedure_version.md) | Limit | Until an informed node returns, the survivors have the disks and messages of a run without the deployment, in which they must serve the older version |
+| [`refused_read_leaves_procedure_state`](bugs/refused_read_leaves_procedure_state.md) | Attempt failed | Discarding the classes at each refused read cut small calls from over 10,000 to 174 in 10 s. Letting the read wait was not built, since it can deadlock with the procedure's own pools |
+| `diverged_rows_are_served` | Fix to try | [The argument](recovery-limits.md#no-fix-is-possible-in-the-present-formats) assumes the present formats. Store the client's checksum with each value, and verify it at each read and export |
+| `positions_fall_and_repeat` | Limit | A request with only a position has the same bytes for the lost state and for the surviving one. No survivor knows the highest lost position, so no jump avoids a repeat |
+| [`reset_token_reverts_at_isolated_reader`](bugs/reset_token_reverts_at_isolated_reader.md) | Limit | `LeaseGrantor` knows only this node's grants, so without a majority a node cannot know that no reader still serves the old token. A snapshot read must answer without one. Returning the old token instead would hide a real loss from it. The cost is one needless resynchronization |
 | `timer_fires_early_with_one_site` | Limit | A due time is a Unix time, and `WallClocks` has one source. A wrong step forward, and the correction of a clock that was behind, give the same readings; the timer must fire only in the second. Trusting the monotonic clock makes it late by the whole correction, and ends at a restart |
+| [`mail_uid_ranges_overlap_after_resets`](bugs/mail_uid_ranges_overlap_after_resets.md) | Limit | The restore has erased every record of the lost range, so some clock reading and token lead into it |
+| [`erased_flag_missing_after_earlier_restore`](bugs/erased_flag_missing_after_earlier_restore.md) | Limit | The earlier release stored the same bytes as for an empty result. Marking every old empty result as erased would be wrong for those |
+| `simulator_seeds_fail` | Fix to try | Trace each [failing seed](strict-loss-checks.md#failing-seeds-of-the-default-mix), and fix the product or the check |
 | **Access and erasure** | | |
+| [`revocation_is_not_everywhere`](bugs/revocation_is_not_everywhere.md) | Limit | Each such process has the files and messages of a run without the revocation, in which it must accept the key |
+| `table_write_trusts_stored_schema` | Fix to try | [The entry](bugs/global_index_misses_rows_after_restore.md#the-second-attempt) shows only that the writer cannot decide. Let it send the entries of an undeclared index under the condition of a registration in the receiver |
+| `backup_keeps_unrecognized_result` | Limit | [No comparison](bugs/backup_keeps_deleted_row_in_result.md) recognizes every function of a value. Omitting results without that evidence breaks the promise that a resend gets its first result |
+| [`results_keep_deleted_rows`](bugs/results_keep_deleted_rows.md) | Fix to try | The proof holds for named ids, which are promised their result for ever. Let the sweep expire the generated ids of an idle group |
+| `global_index_keeps_deleted_values` | Fix to try | [Deleting them in the node](bugs/global_index_misses_rows_after_restore.md#why-it-was-undone) failed. But `erase-deleted` is a command, and can delete the entries of deleted groups as the restore command rebuilds them |
+| [`set_aside_keeps_deleted_group`](bugs/set_aside_keeps_deleted_group.md) | Fix to try | The argument holds only for damaged files. A rolled-back disk is readable, and is compared with its peers before it is set aside. Delete its rows once the saved copies are durable and the node is rebuilt |
+| [`erasure_misses_old_disks`](bugs/erasure_misses_old_disks.md) | Fix to try | A limit for disks from before cluster version 3, of which no trace exists. For the rest, record each removed member's address until that node confirms its deletion |
+| [`deleted_group_id_is_never_erased`](bugs/deleted_group_id_is_never_erased.md) | Fix to try | The proof shows only that a guessed id can be confirmed. Key the remains of a deleted group by a hash of its id, so that no file or backup lists the id |
+| **Crashes, hangs and full disks** | | |
+| [`saturated_peers_stall_catch_up`](bugs/saturated_peers_stall_catch_up.md) | Fix to try | No proof: the live load alone is below the capacity. The bulk queue has a fixed share of the loop; lower it while live requests are refused, down to the share that still reduces the backlog |
+| `ten_minute_outage_starves_live_traffic` | Fix to try | No proof. Repeat the run with the later fixes of the stream, and trace what remains |
+| [`row_deletes_wait_behind_missed_puts`](bugs/row_deletes_wait_behind_missed_puts.md) | Attempt failed | Promoting a witness for a large group filled its disk too. Without a majority of sites with space it is a limit, since the node can neither drop its rows nor store the puts |
+| [`deletes_without_space_fail_reads`](bugs/deletes_without_space_fail_reads.md) | Fix to try | That no leader knows what the others send is no proof. A full voter can grant each leader a share of its remaining WAL. For the restart, keep a preallocated file that the replay may release |
+| [`move_refills_small_disk`](bugs/move_refills_small_disk.md) | Fix to try | No proof. Let the source sum the shard's bytes before the copy, and keep that size in the shard map |
+| [`procedure_ends_node`](bugs/procedure_ends_node.md) | Attempt failed | With every call in one child process, a faulty procedure stopped the healthy ones. A child for each procedure would avoid that, and was not built because of its memory |
+| `pool_admits_one_item_more` | Fix to try | [No proof](memory-pool.md#what-it-bounds). Admit an item only if its size fits, and reserve one largest item for the pool as a whole instead of one for each account |
+| [`pause_near_capacity_fails_requests`](bugs/pause_near_capacity_fails_requests.md) | Fix to try | At the capacity, a pause must fail about its own length of requests, and not 25 s of them. [The prototypes](overload.md) that failed addressed a slow store. Postpone the standbys and handovers that a short pause starts while the peers are saturated |
+| `slow_node_fails_requests` | Fix to try | [No proof](bugs/pause_near_capacity_fails_requests.md) unless the remaining CPU is below the load. The failures began after the node had shed all its shards, so limit the shedding to the receivers' idle time |
+| [`delivery_marks_grow_without_limit`](bugs/delivery_marks_grow_without_limit.md) | Limit | A restored sender may deliver a message of any earlier generation again, and applying each exactly once needs a bit for each generation. A bounded attempt dropped an acknowledged message |
+| [`k27_two_fast_clocks_raise_id_floor`](bugs/k27_two_fast_clocks_raise_id_floor.md) | Fix to try | The proof shows that the floor must rise and cannot fall, but not that later ids must stay. In both of its runs, a leader's monotonic clock shows that they have been kept for the window. Let a floor that is ahead of the wall clock rise by a fraction of the running time, so that real time still reaches it |
+| [`slow_transaction_never_commits`](bugs/slow_transaction_never_commits.md) | Fix to try | A limit if the writer changes a row that the function has read, since other writes may wait only 3 s. Otherwise, validate the function's reads against the later entries instead of the position |
+| [`forced_node_without_majority_blocks_peers`](bugs/forced_node_without_majority_blocks_peers.md) | Fix to try | Its entry calls the remainder a choice. The operator has already given up the skipped member, so the node can repeat the forced start against that member's record |
+| `join_without_former_voter_needs_recover` | Limit | The survivors cannot tell whether the two lost sources had committed a write, so going on accepts a loss, which only an operator may do |
+| [`mutual_rollback_leaves_nodes_unlinked`](bugs/mutual_rollback_leaves_nodes_unlinked.md) | Limit | Without the third voter, a rolled-back peer sends the same frames as a copy of the cluster, to which the node must not give way |
+| [`stored_abandoned_cycle_never_rebuilt`](bugs/stored_abandoned_cycle_never_rebuilt.md) | Fix to try | Removing the members of the cycle failed. A member can instead save its vacant shards through `ReleaseCheck`, delete them, and copy them again |
+| `blocked_procedures_hold_write_permits` | Limit | The permits stand for memory that the calls really hold, so lending them exhausts the heap. `WritePipeline.abandonIfOverdue` releases them at the procedure timeout, which bounds each delay |
+| [`late_cancellation_keeps_pin`](bugs/late_cancellation_keeps_pin.md) | Limit | For a client of the present API, the node gets the same bytes whether the response was delivered or discarded. Pin ids that the client chooses would help only clients that adopt them |
+| [`other_cluster_at_seed_denies_clients`](bugs/other_cluster_at_seed_denies_clients.md) | Fix to try | A limit only if no seed of the right cluster answers. Ask all seeds, and refuse to start if they name different clusters without a majority. Generated client files can also name the cluster |
+| **The mail server** | | |
+| `undeclared_rollback_reuses_uids` | Limit | With snapshots of memory, all disks and processes are in a state that they once had, and IMAP sends no token. For disks alone, a new UIDVALIDITY at each new shard generation would do, but every power loss would then break the promise that UIDs last |
+| [`uid_validity_repeats_after_rollback`](bugs/uid_validity_repeats_after_rollback.md) | Limit | No input of the renewal depends on the lost value, which a faster clock can have made any later second |
+| [`imap_command_is_partly_applied`](bugs/imap_command_is_partly_applied.md) | Fix to try | One commit for all messages failed at the limit on mutations. Commit an intent row first, and let the account's next call complete it. A MOVE that stalls during a revocation stays [a limit](bugs/revocation_during_move_leaves_both_copies.md) |
+| [`lmtp_retry_is_stored_twice`](bugs/lmtp_retry_is_stored_twice.md) | Limit | A retry has the same bytes as a second, equal message, which must be stored |
+| [`truncated_users_file_bounces_mail`](bugs/truncated_users_file_bounces_mail.md) | Limit | The server's inputs equal those for an address that has never existed, which must get 550 |
+| **The operator's tools** | | |
+| [`backup_command_memory_grows_with_packs`](bugs/backup_command_memory_grows_with_packs.md) | Fix to try | The objections are costs. Compare one prefix of the names at a time, with as many passes as a fixed buffer needs |
+
+## Limits and missing features that the README does not list
+
+| Name | Verdict | Reason |
+|---|---|---|
+| `k2_shared_stopped_clock_stale_read` | Limit | If every clock on the read's path omits the pause, the node's inputs equal those of a run without it, where the read must be local. `ClientConnection` already discounts a client on the node's machine. `read_policy: quorum` gives up the local read |
+| `old_node_acknowledges_ignored_timer` | Limit | The node is release 0.5.0, which ignores the unknown field, and the client is the user's. No code of a later release is on the path |
 | `snapshot_read_returns_deleted_group` | Limit | A cut-off replica cannot tell this run from one without a deletion, where it must answer |
-| `client_connections_never_change_keys` | Fixed | [Its entry](bugs/client_connections_never_change_keys.md) |
-| `older_timers_outlive_revocation` | Limit in part | The stored `Authority` has no key, so stopping exactly that key's timers is impossible. A fix to try: store the revoked certificate's role and prefix, and suspend each keyless timer with that authority. It also suspends those of other keys, which can be resumed |
-| `revocation_is_not_everywhere` | Limit in part | A cut-off node, or a cluster whose every disk is rolled back, has no trace of the revocation; the command fails and names the first. A fix to try for an empty node: refuse all but `init` and admission until it has a map |
-| `clients_accept_revoked_node` | Fix to try | The map has `revoked_keys`, and the client never reads them. Close each connection whose node's key is among those of any map seen. A client that reaches only the revoked node cannot know |
 | `procedures_have_node_permissions` | No bug | Only an admin deploys a jar. A sandbox is a feature |
 | `data_and_backups_are_readable`, `lmtp_and_metrics_have_no_authentication` | No bug | Features that nothing promises |
-| **Crashes and hangs** | | |
-| `catch_up_passes_disk_reserve` | Fixed | [Its entry](bugs/erasure_fills_disk.md). The run at scale, which reached 0 MiB, was not repeated |
 | `rebooted_host_does_not_rejoin` | Limit | Without its watermark, a current disk equals an older copy whose later votes only the absent site has seen. Voting would lose those commits. A counter outside the disk, as in a TPM, would be a feature |
-| `rejected_replica_waits_for_disk_space` | Fix to try | Since [saved copies can be sent to another node](bugs/saved_copy_is_not_replicated.md), a full one can save its copy there |
 | `erase_waits_for_lost_pin` | Limit | A lost transaction equals an idle one on an open connection, which is promised 10 minutes. The wait is bounded, and 30 s once the connection closes |
 | `unfinished_restore_stops_deliveries` | No bug | A delivery between a restored and an unrestored group would be lost or repeated. Resuming or cancelling decides about data, so it is the operator's, and `status` says so |
-| `other_cluster_at_seed_denies_clients` | Fixed | [Its entry](bugs/other_cluster_at_seed_denies_clients.md), although it was argued undecidable |
 | `node_exceeds_memory_setting` | No bug | `--node-memory` exists only for a local cluster, and is documented as sizing the heap and the cache. Memory follows the settings and not the data, as promised. A limit on the whole process is a feature |
-| `backup_command_memory_grows_with_packs` | Fix to try | Compare the listings one prefix of the packs' names at a time. It matters from tens of TB on |
-| `stored_abandoned_cycle_never_rebuilt` | Fix to try | The entry shows that a copy to another node of the site is safe, and a second member of the same node is such a target. It needs two forced starts under 0.4.0, and adding a node repairs it |
-| `redeployed_jar_meets_old_registrations` | Fixed | [Its entry](bugs/redeployed_jar_meets_old_registrations.md) |
-| `blocked_procedure_stops_queue` | Fixed | [Its entry](bugs/blocked_procedure_stops_queue.md), now with static initializers |
-| `blocked_procedures_hold_write_permits` | Limit | The permits stand for memory that the calls really hold, so lending them exhausts the heap. `WritePipeline.abandonIfOverdue` releases them at the procedure timeout, which bounds each delay |
-| `jdk_update_stops_procedures_in_outage` | Fix to try | The entry assumes that spawning needs `jspawnhelper`. With `-Djdk.lang.Process.launchMechanism=FORK` it does not, so a child can start from the new JDK |
-| `procedure_ends_node` | Fix to try | No check runs inside the JDK, but that is no proof: running every call of a jar in a child removes it, [at this cost](procedure-isolation.md). Short of that, check the arguments of `String.repeat`, `Arrays.copyOf`, `ByteBuffer.allocate` and the constructors with a capacity, as those of arrays are |
-| **Other promises** | | |
 | `move_lowers_fault_tolerance` | Limit | The design has one vote for each site, and two nodes cannot pass it atomically: the former voter must stop before the new one has its last votes. Joint majorities would be another design |
 | `outcome_stays_unknown` | Limit | Bounded state forgets generated ids, and then neither answer is safe. A named id is remembered for ever |
-| `fast_clock_deletes_running_upload` | Fix to try | `UploadCollector` trusts the wall clock at the node's start. Delete only after the node has also run for the upload timeout since it first saw the upload expired. That running time must be stored, or a node that restarts daily never deletes one |
-| `k27_two_fast_clocks_raise_id_floor` | Fix to try | "One wrong clock or two" is a false choice: a majority's time is in `WallClocks`. Raise the floor only to that, as timers do. With one site it stays a limit |
-| `delivery_marks_grow_without_limit` | Fix to try | No bounded mark is exact on the receiver's own knowledge, as `DeliveryMarks.coversMessage` shows. But the sender can name in a delivery the generations and proposers of which it has committed the removal of every message. The receiver can then delete their marks, once it can refuse delayed copies of those deliveries by other means, such as the sender's ballot |
-| `users_file_edit_bounces_mail` | Fixed | [Its entry](bugs/users_file_change_is_never_read.md). `truncated_users_file_bounces_mail` is the remainder |
-| `wiped_node_uses_one_member` | Fixed | [Its entry](bugs/wiped_node_uses_one_member.md) |
 | `one_site_cluster_cannot_change` | No bug | A feature, refused with a clear error. A backup and a restore move such a cluster |
-| `documented_results_are_outdated` | Fix to try | The results in `docs/guarantees.md` are still those of 0.6.0. Replace them with those of the final check |
-| `manual_names_missing_command` | Fixed | The manual says `kopra node erase-deleted` |
 | `change_feed_not_built` | No bug | A feature |
+
+## Fixed
+
+An earlier reading had verdicts on these too. Several had been argued to have no fix.
+
+| Bug | Remainder or note |
+|---|---|
+| [`forced_start_forks_shard_map`](bugs/forced_start_forks_shard_map.md) | |
+| [`forced_start_drops_demoted_site_rows`](bugs/forced_start_drops_demoted_site_rows.md) | |
+| [`lost_map_sets_restored_voters_aside`](bugs/lost_map_sets_restored_voters_aside.md), [`lost_map_leaves_shard_without_survivor`](bugs/lost_map_sets_restored_voters_aside.md) | |
+| [`two_rollbacks_set_all_data_aside`](bugs/two_rollbacks_set_all_data_aside.md) | |
+| [`status_omits_waiting_messages`](bugs/status_omits_waiting_messages.md) | |
+| [`first_release_restore_after_rollback_keeps_refusal`](bugs/first_release_restore_after_rollback_keeps_refusal.md) | |
+| [`oneof_merge_keeps_index_entry`](bugs/oneof_merge_keeps_index_entry.md) | For `readRows`. The two `replaced_oneof_member` bugs remain |
+| [`writeless_id_is_refused_over_grpc`](bugs/resolve_commit_refuses_writeless_transaction.md) | |
+| [`upgrade_makes_unreplayable_dead_letters`](bugs/upgrade_makes_unreplayable_dead_letters.md) | |
+| [`client_connections_never_change_keys`](bugs/client_connections_never_change_keys.md) | |
+| [`older_timers_outlive_revocation`](bugs/older_timers_outlive_revocation.md) | |
+| [`clients_accept_revoked_node`](bugs/clients_accept_revoked_node.md) | A client that has reached only the revoked node is part of `revocation_is_not_everywhere` |
+| [`catch_up_passes_disk_reserve`](bugs/erasure_fills_disk.md) | The run at scale, which reached 0 MiB, was not repeated |
+| [`rejected_replica_waits_for_disk_space`](bugs/rejected_replica_waits_for_disk_space.md) | |
+| [`redeployed_jar_meets_old_registrations`](bugs/redeployed_jar_meets_old_registrations.md) | |
+| [`blocked_procedure_stops_queue`](bugs/blocked_procedure_stops_queue.md) | Also with static initializers |
+| [`jdk_update_stops_procedures_in_outage`](bugs/jdk_update_stops_procedures_in_outage.md) | |
+| [`fast_clock_deletes_running_upload`](bugs/fast_clock_deletes_running_upload.md) | |
+| [`users_file_edit_bounces_mail`](bugs/users_file_change_is_never_read.md) | `truncated_users_file_bounces_mail` remains |
+| [`wiped_node_uses_one_member`](bugs/wiped_node_uses_one_member.md) | |
+| `manual_names_missing_command` | The manual says `kopra node erase-deleted` |
+| [`forced_start_timeout_rebuilds_both_sides`](bugs/forced_start_timeout_rebuilds_both_sides.md) | |

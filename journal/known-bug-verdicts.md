@@ -58,7 +58,7 @@ A bug's name links to its entry, which has the full argument.
 | [`deletes_without_space_fail_reads`](bugs/deletes_without_space_fail_reads.md) | Fix to try | That no leader knows what the others send is no proof. A full voter can grant each leader a share of its remaining WAL. For the restart, keep a preallocated file that the replay may release |
 | [`move_refills_small_disk`](bugs/move_refills_small_disk.md) | Fix to try | No proof. Let the source sum the shard's bytes before the copy, and keep that size in the shard map |
 | [`procedure_ends_node`](bugs/procedure_ends_node.md) | Attempt failed | With every call in one child process, a faulty procedure stopped the healthy ones. A child for each procedure would avoid that, and was not built because of its memory |
-| `pool_admits_one_item_more` | Fix to try | [No proof](memory-pool.md#what-it-bounds). Admit an item only if its size fits, and reserve one largest item for the pool as a whole instead of one for each account |
+| [`pool_admits_one_item_more`](bugs/pool_admits_one_item_more.md) | Fix to try | Refusing frames failed. Reserve memory once for an entry's whole path through a node, so that no account needs an item above its limit |
 | [`pause_near_capacity_fails_requests`](bugs/pause_near_capacity_fails_requests.md) | Fix to try | At the capacity, a pause must fail about its own length of requests, and not 25 s of them. [The prototypes](overload.md) that failed addressed a slow store. Postpone the standbys and handovers that a short pause starts while the peers are saturated |
 | `slow_node_fails_requests` | Fix to try | [No proof](bugs/pause_near_capacity_fails_requests.md) unless the remaining CPU is below the load. The failures began after the node had shed all its shards, so limit the shedding to the receivers' idle time |
 | [`delivery_marks_grow_without_limit`](bugs/delivery_marks_grow_without_limit.md) | Limit | A restored sender may deliver a message of any earlier generation again, and applying each exactly once needs a bit for each generation. A bounded attempt dropped an acknowledged message |

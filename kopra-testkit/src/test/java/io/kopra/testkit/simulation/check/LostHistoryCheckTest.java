@@ -2,6 +2,7 @@ package io.kopra.testkit.simulation.check;
 
 import static io.kopra.testkit.simulation.check.ViolationAssertions.assertViolates;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.Counters;
@@ -16,6 +17,7 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.WatchRequest;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Effects;
@@ -52,6 +54,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Feeds the checker invalid histories of three voters after a permitted loss. Members 1 and 2 are the full replicas. */
 class LostHistoryCheckTest {
@@ -478,6 +481,50 @@ class LostHistoryCheckTest {
                 "false fork",
                 () -> new ForkChecker(GROUP_ID, new HistoryTree(_ -> {}), () -> false)
                         .checkSentMessage(1, conflict.build()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void excusesTheReleaseOfTheLastMapOnlyIfALossHasFollowedItsCommit(boolean isLossAfterCommit) {
+        ShardMap.Builder shardMap = cluster.getMembership().getLatestMap().toBuilder();
+        int systemShard = ShardRecords.computeSystemShard(shardMap.build());
+        PermittedLoss loss = new PermittedLoss(Cause.MAJORITY_ROLLBACK, systemShard, List.of(ALL_MEMBERS), Map.of());
+        learnEntry(3, first);
+        checker.onLossPermitted(loss);
+        GroupRecord.Builder record = GroupRecord.newBuilder().setGroupId(ShardRecords.SYSTEM_GROUP_ID);
+        record.getAcceptedBuilder()
+                .setBallot(Ballot.newBuilder().setRound(round))
+                .setFirstPosition(1)
+                .addEntriesBuilder()
+                .getStateBuilder()
+                .setHistoryId(1)
+                .getPlacementBuilder()
+                .setFullSites(0b011);
+        WalBatch accept = WalBatch.newBuilder().addFormat1Records(record).build();
+        WalBatch commit = WalBatch.newBuilder()
+                .addFormat1Records(record.clearAccepted().setCommitPosition(1))
+                .build();
+        for (WalBatch batch : List.of(accept, commit)) {
+            List.of(1, 2).forEach(memberId -> checker.onBatchDurable(getMachine(memberId), ++lastSequence, batch));
+        }
+        if (isLossAfterCommit) {
+            checker.onLossPermitted(loss);
+        }
+        checker.onDisksWiped(getMachine(1), WipeCause.FAULT);
+        shardMap.setVersion(2).getShardsBuilder(systemShard).setEpoch(2).setMemberIds(1, 4);
+        syncMetadata(2, StoreKeys.SHARD_MAP, shardMap.build().toByteString());
+
+        checker.onBatchDurable(
+                getMachine(2),
+                ++lastSequence,
+                WalBatch.newBuilder().addDroppedShards(systemShard).build());
+
+        if (isLossAfterCommit) {
+            checker.checkDiscardedCommits();
+        } else {
+            assertThatThrownBy(checker::checkDiscardedCommits)
+                    .hasMessageContaining(ShardRecords.SYSTEM_GROUP_ID + " is on no disk");
+        }
     }
 
     private void destroyRowsAround(Delivery delivery, int receiverId, Frame frame, Runnable fault) {

@@ -16,6 +16,9 @@
 **Result.** In two runs of the script, at 9,956 and 19,035 a second, the catch-up took 40 and 44 s. Up to 11,000 transactions a second still failed during it. Both runs also had bursts of failures
 a minute later, which we did not trace: the cores were shared with other work. The fixes were not measured singly. No test covers the kept schedule.
 
+With a core for each node, at 84% of the capacity, the catch-up of a cut of 40 s took 70 s. It failed 254,252 requests, and none in the 30 s after it.
+[A cut of ten minutes](ten_minute_outage_starves_live_traffic.md) showed two more causes. The failures during a catch-up remain, as `NearCapacityScenarioTest.catchUpFailsNoWrite` shows.
+
 **Rejected.** Putting only some shards back on standby. The lag lasts for several ticks, so each rule of that kind reaches all shards anyway.
 
 **Cost.** A saturated node refuses more requests while it serves a catch-up or a copy.

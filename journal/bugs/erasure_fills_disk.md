@@ -37,6 +37,8 @@ A full disk takes scattered deletes in smaller checkpoints. No format changes.
 **Not covered.** A replay may use the index's share. Cleaning replaces inner pages too, so it may not converge on a store whose groups' leaves are spread evenly over all files; it then moves one file a second
 while space is short. A full voter still logs a mark for each missed group, and takes delete-only entries, without a limit of their own.
 
+In four later runs of the catch-up's script on a busy machine, the lowest free space was 128 to 261 MiB of a reserve of 400, and the script allows 130. The index doubled during the lowest two, which no account limits.
+
 **Tests.** `DiskSpaceTest`. All but its test of `fsync` fail on 0.6.0.
 
 ## Two more limits of the store, found by reading

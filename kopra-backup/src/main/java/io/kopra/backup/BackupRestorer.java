@@ -19,6 +19,7 @@ import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.RestoreGroups;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.api.table.StoredGlobalIndex;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.Partition;
 import io.kopra.backup.storage.BackupException;
@@ -27,12 +28,14 @@ import io.kopra.backup.task.GroupClient;
 import io.kopra.backup.task.TaskExecutor;
 import io.kopra.client.KopraClient;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Restores a backup into a running cluster. Repeating a call with the same {@code runId} resumes it. */
 public record BackupRestorer(
@@ -79,10 +82,11 @@ public record BackupRestorer(
         GroupRestore group = GroupRestore.newBuilder()
                 .setEntry(entry.toBuilder().setGroupId(targetGroupId))
                 .build();
+        RestoredIndexes indexes = new RestoredIndexes(client, control.getTimeout());
+        List<StoredGlobalIndex> replacedIndexes = indexes.listIndexes(targetGroupId);
         long position =
                 restoreGroups(settings.build(), List.of(group)).getFirst().getClientPosition();
-        return new GroupResult(
-                position, new RestoredIndexes(client, control.getTimeout()).rebuildIndexes(targetGroupId));
+        return new GroupResult(position, indexes.rebuildIndexes(targetGroupId, replacedIndexes));
     }
 
     /** Verifies the backup, and returns the cluster to it. */
@@ -95,11 +99,14 @@ public record BackupRestorer(
         if (!isCut && !isOtherCluster()) {
             // The backup's queues are of no single moment, and the cluster still has its own.
             BackupVerifier.verifyBackup(backup, runner, progressPrinter);
-            repeatUntilNoLoss(() -> restorePartitions(createSettings(runId, "").build(), _ -> List.of()));
             RestoredIndexes indexes = new RestoredIndexes(client, control.getTimeout());
-            List<String> unbuiltIndexes = backup.listPartitions().stream()
+            Map<String, List<StoredGlobalIndex>> replacedIndexes = backup.listPartitions().stream()
                     .flatMap(partition -> backup.readIndex(partition.index()).getGroupsList().stream())
-                    .flatMap(entry -> indexes.rebuildIndexes(entry.getGroupId()).stream())
+                    .map(GroupEntry::getGroupId)
+                    .collect(Collectors.toMap(Function.identity(), indexes::listIndexes));
+            repeatUntilNoLoss(() -> restorePartitions(createSettings(runId, "").build(), _ -> List.of()));
+            List<String> unbuiltIndexes = replacedIndexes.entrySet().stream()
+                    .flatMap(entry -> indexes.rebuildIndexes(entry.getKey(), entry.getValue()).stream())
                     .distinct()
                     .toList();
             return new ClusterResult(backup.getManifest().getGroupCount(), false, 0, 0, unbuiltIndexes);

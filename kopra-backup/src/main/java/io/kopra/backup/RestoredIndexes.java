@@ -8,9 +8,9 @@ import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
 import io.kopra.client.TransactionResult;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Queues the entries of a restored group's rows in its global indexes, from which later writes may have deleted them. */
 record RestoredIndexes(KopraClient client, Duration timeout) {
@@ -18,16 +18,25 @@ record RestoredIndexes(KopraClient client, Duration timeout) {
     private static final Set<ErrorCode> PERMANENT_ERRORS =
             Set.of(ErrorCode.PERMISSION_DENIED, ErrorCode.INVALID_REQUEST, ErrorCode.LIMIT_EXCEEDED);
 
-    /** Returns the names of the indexes that need the application's build job, such as those with no registration of the group. */
-    List<String> rebuildIndexes(String groupId) {
-        List<String> skippedNames = new ArrayList<>();
-        for (StoredGlobalIndex index :
-                client.runReadOnlyTransaction(groupId, ReadMode.CURRENT, timeout, StoredGlobalIndex::listIndexes)) {
-            if (!rebuildIndex(groupId, index)) {
+    List<StoredGlobalIndex> listIndexes(String groupId) {
+        return client.runReadOnlyTransaction(groupId, ReadMode.CURRENT, timeout, StoredGlobalIndex::listIndexes);
+    }
+
+    /**
+     * Returns the names of the indexes that need the application's build job: those with no registration of the group, and
+     * those of {@code replacedIndexes} that the backup predates.
+     */
+    List<String> rebuildIndexes(String groupId, List<StoredGlobalIndex> replacedIndexes) {
+        Set<String> skippedNames = new TreeSet<>();
+        replacedIndexes.forEach(index -> skippedNames.add(index.getName()));
+        for (StoredGlobalIndex index : listIndexes(groupId)) {
+            if (rebuildIndex(groupId, index)) {
+                skippedNames.remove(index.getName());
+            } else {
                 skippedNames.add(index.getName());
             }
         }
-        return skippedNames;
+        return List.copyOf(skippedNames);
     }
 
     private boolean rebuildIndex(String groupId, StoredGlobalIndex index) {

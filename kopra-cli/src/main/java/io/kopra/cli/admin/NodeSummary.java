@@ -94,6 +94,10 @@ public record NodeSummary(
         if (status.getLearningShardCount() > 0) {
             problems.add("copying %d shards ahead of their move".formatted(status.getLearningShardCount()));
         }
+        if (status.getNamesWithoutSpaceCount() > 0) {
+            problems.add(
+                    "plans moves that wait for disk space on " + String.join(", ", status.getNamesWithoutSpaceList()));
+        }
         if (status.getBackfillGroupCount() > 0) {
             problems.add("fetching the rows of %d groups".formatted(status.getBackfillGroupCount()));
         }

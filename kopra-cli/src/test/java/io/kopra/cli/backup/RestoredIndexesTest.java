@@ -70,6 +70,18 @@ class RestoredIndexesTest {
     }
 
     @Test
+    void restoreNamesAnIndexThatItsBackupPredates() throws InterruptedException {
+        client.runTransaction(GROUP_ID, TIMEOUT, transaction -> transaction.putLong(Key.fromText("count"), 1))
+                .requireCommitted();
+        cluster.runBackupCommand(0, "create", file, "--group=" + GROUP_ID);
+
+        for (String scope : List.of("--group=" + GROUP_ID, "--all")) {
+            putMembers(1, "first");
+            assertThat(restoreBackup(scope)).containsExactly("member:address");
+        }
+    }
+
+    @Test
     void restoreWritesNoGroupThatOnlyAForgedSchemaNames() throws Exception {
         putMembers(1, "first");
         TableSchema.Builder schema = TableSchema.newBuilder()

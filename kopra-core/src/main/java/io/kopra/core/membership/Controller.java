@@ -21,6 +21,8 @@ import io.kopra.core.proto.JumpRequest;
 import io.kopra.core.proto.MemberReport;
 import io.kopra.core.replica.LocalVoter;
 import io.kopra.core.runtime.NodeRuntime;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,7 @@ final class Controller {
     private final FailureDetector detector;
     private final MapStore store;
     private final MemberMonitor monitor;
+    private final Set<String> namesWithoutSpace = new TreeSet<>();
     private final AbsenceHandover absenceHandover;
     private final OversizedShards oversizedShards = new OversizedShards();
     private final GenerationRequests generationRequests;
@@ -80,6 +83,7 @@ final class Controller {
         detector.setAbsences(absenceHandover.updateAbsences(isController));
         if (!isController) {
             monitor.resetViews();
+            namesWithoutSpace.clear();
             return;
         }
         ShardMap shardMap = topology.getShardMap();
@@ -135,6 +139,10 @@ final class Controller {
                 && Integer.numberOfTrailingZeros(voters.getLiveSites()) == topology.getSite();
     }
 
+    Set<String> getNamesWithoutSpace() {
+        return namesWithoutSpace;
+    }
+
     private ShardMap planMap(ShardMap shardMap) {
         ShardMap renewed = generationRequests.planMap(shardMap);
         if (renewed.getVersion() > shardMap.getVersion()) {
@@ -147,8 +155,12 @@ final class Controller {
                     : renewed;
         }
         Observations observations = monitor.collectObservations();
+        namesWithoutSpace.clear();
         ShardMap planned = MapPlanner.planMap(
-                shardMap, observations, oversizedShards.updateShards(shardMap, observations, runtime.getNowNanos()));
+                shardMap,
+                observations,
+                oversizedShards.updateShards(shardMap, observations, runtime.getNowNanos()),
+                member -> namesWithoutSpace.add(member.getNodeName()));
         if (ProvisionalMaps.isProvisional(shardMap)) {
             return raiseVersionIfUnanswered(raiseVersionIfForced(shardMap, planned), observations);
         }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -37,7 +38,14 @@ final class MapPlanner {
     private final MapEditor editor;
     private final ShardMoves moves;
 
-    private MapPlanner(ShardMap shardMap, Observations observations, SetMultimap<Integer, Integer> oversizedShards) {
+    private final Consumer<Member> onWaitForSpace;
+
+    private MapPlanner(
+            ShardMap shardMap,
+            Observations observations,
+            SetMultimap<Integer, Integer> oversizedShards,
+            Consumer<Member> onWaitForSpace) {
+        this.onWaitForSpace = onWaitForSpace;
         this.oversizedShards = oversizedShards;
         this.shardMap = shardMap;
         this.observations = observations;
@@ -47,13 +55,19 @@ final class MapPlanner {
 
     /** Returns the next map, or {@code shardMap} itself if nothing can or needs to change now. */
     static ShardMap planMap(ShardMap shardMap, Observations observations) {
-        return planMap(shardMap, observations, ImmutableSetMultimap.of());
+        return planMap(shardMap, observations, ImmutableSetMultimap.of(), _ -> {});
     }
 
-    /** {@code oversizedShards} is the result of {@link OversizedShards#updateShards}. */
+    /**
+     * {@code oversizedShards} is the result of {@link OversizedShards#updateShards}. {@code onWaitForSpace} gets the target of each
+     * shard that stays where it is for lack of disk space.
+     */
     static ShardMap planMap(
-            ShardMap shardMap, Observations observations, SetMultimap<Integer, Integer> oversizedShards) {
-        MapPlanner planner = new MapPlanner(shardMap, observations, oversizedShards);
+            ShardMap shardMap,
+            Observations observations,
+            SetMultimap<Integer, Integer> oversizedShards,
+            Consumer<Member> onWaitForSpace) {
+        MapPlanner planner = new MapPlanner(shardMap, observations, oversizedShards, onWaitForSpace);
         for (Member forced : shardMap.getMembersList()) {
             Set<Integer> abandonedIds = planner.chooseAbandonedMembers(forced);
             if (!abandonedIds.isEmpty()) {
@@ -352,6 +366,9 @@ final class MapPlanner {
                     && !limits.hasDiskSpace(owner, index)) {
                 targetId = chooseTargetWithSpace(index, owner, ownersById, limits);
                 receiver = ownersById.getOrDefault(targetId, owner);
+                if (targetId == memberId) {
+                    onWaitForSpace.accept(owner);
+                }
             }
             boolean mayStart = memberId == targetId
                     || (receiver.equals(owner) ? limits.allowsPlannedMove(owner) : limits.allowsCopy(receiver));

@@ -53,6 +53,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -175,6 +176,11 @@ public final class Membership {
     /** See {@link CopySource#readHeaders}. */
     public void readHeaders(CopyRequest request, Consumer<CopyReply.Builder> onReply) {
         source.readHeaders(request, onReply);
+    }
+
+    /** Returns the members for whose disk space a move waits, if this node is the controller. */
+    public Set<String> getNamesWithoutSpace() {
+        return controller.getNamesWithoutSpace();
     }
 
     public FallbackState getFallbackState() {

@@ -404,6 +404,7 @@ public final class Node implements CallHandler {
         }
         if (running != null && running.isDiskVerified()) {
             running.createInspector().fillStatus(status);
+            status.addAllNamesWithoutSpace(running.getMembership().getNamesWithoutSpace());
         } else if (startupCheck != null) {
             status.setMemberId(startupCheck.getMemberId())
                     .setWaitingReason(running == null ? startupCheck.describeWait() : running.describeWait());

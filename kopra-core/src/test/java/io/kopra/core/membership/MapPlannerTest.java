@@ -3,6 +3,7 @@ package io.kopra.core.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Maps;
 import io.kopra.api.KopraException;
 import io.kopra.api.Limits;
@@ -43,6 +44,7 @@ class MapPlannerTest {
 
     private final Map<String, Integer> capacitiesInShards = new HashMap<>();
     private final Set<String> fullNodeNames = new HashSet<>();
+    private final Set<String> namesWithoutSpace = new HashSet<>();
     private final Set<String> setAsideNodeNames = new HashSet<>();
     private final Set<Integer> downIds = new HashSet<>();
     private final Set<Integer> deadIds = new HashSet<>();
@@ -302,6 +304,7 @@ class MapPlannerTest {
         IntStream.range(0, 20).forEach(_ -> planOnce(Map.of()));
 
         assertThat(countStoredShards(getMember("a1"))).isEqualTo(40);
+        assertThat(namesWithoutSpace).containsExactly("a1");
     }
 
     @ParameterizedTest
@@ -755,7 +758,10 @@ class MapPlannerTest {
                         .addAllSiblingAddresses(siblingAddresses)
                         .build());
         shardMap = MapPlanner.planMap(
-                shardMap, new Observations(reports, downIds, deadIds, requests, Map.of(), skippedIds));
+                shardMap,
+                new Observations(reports, downIds, deadIds, requests, Map.of(), skippedIds),
+                ImmutableSetMultimap.of(),
+                member -> namesWithoutSpace.add(member.getNodeName()));
         joinCount += (int) shardMap.getShardsList().stream()
                 .flatMap(shard -> shard.getJoinsList().stream())
                 .filter(join -> join.getEpoch() > previousVersion)

@@ -21,6 +21,9 @@ import javax.crypto.Cipher;
 
 /** The files that the start of a child process needs, with their modification times when the node started. */
 public final class Installation {
+    /** Read before {@link #preloadJdkFiles} runs, since a deployment may follow an update. */
+    static final Installation AT_START = readCurrentInstallation();
+
     private final Map<Path, Long> modificationTimes;
 
     Installation(List<Path> files) {
@@ -73,7 +76,7 @@ public final class Installation {
         }
     }
 
-    static Installation readCurrentInstallation() {
+    private static Installation readCurrentInstallation() {
         Path javaHome = Path.of(System.getProperty("java.home"));
         Stream<Path> jars = Splitter.on(File.pathSeparatorChar)
                 .splitToStream(System.getProperty("java.class.path"))

@@ -150,9 +150,8 @@ final class IsolatedRunner {
      * have made a start impossible.
      */
     void startSupervision() {
-        Installation installation = Installation.readCurrentInstallation();
         var _ = supervisor.scheduleWithFixedDelay(
-                () -> checkSharedProcess(installation), 0, SUPERVISION_INTERVAL_SECONDS, TimeUnit.SECONDS);
+                () -> checkSharedProcess(Installation.AT_START), 0, SUPERVISION_INTERVAL_SECONDS, TimeUnit.SECONDS);
     }
 
     ChildProcess.Settings getSettings() {

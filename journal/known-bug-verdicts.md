@@ -30,7 +30,7 @@ A bug's name links to its entry, which has the full argument.
 | [`backup_succeeds_on_unmounted_repository`](bugs/backup_succeeds_on_unmounted_repository.md) | Limit | A bare mount point equals a new directory, in which the first backup of a script for 0.6.0 must succeed |
 | [`restore_lease_is_not_exclusive`](bugs/restore_lease_is_not_exclusive.md) | Limit | A reader leaves no trace in such a store, and may restore into any cluster. The delete must remove the data in the run without that reader |
 | **Wrong answers** | | |
-| [`global_index_misses_rows_after_restore`](bugs/global_index_misses_rows_after_restore.md) | Fix to try | The obstacle is only the cost of a scan. After a recovery, or the restore of an index group, list the groups and run `RestoredIndexes` for each that has a registration |
+| [`global_index_misses_rows_after_restore`](bugs/global_index_misses_rows_after_restore.md) | Fix to try | The obstacle is only the cost of a scan. After a recovery, or the restore of an index group, list the groups and run `RestoredIndexes` for each that has a registration. For [an index that the backup predates](bugs/restore_omits_newer_global_index.md), build the registered definition of the replaced schema |
 | `replaced_oneof_member_keeps_unique_value` | Fix to try | [No proof](bugs/oneof_merge_keeps_index_entry.md). Before it throws `DUPLICATE_KEY`, a writer can parse the row that holds the value, and rewrite that row if the member is gone |
 | `replaced_oneof_member_keeps_entry` | Attempt failed | [Reading each entry's row](bugs/oneof_merge_keeps_index_entry.md) made procedures of 0.6.0 exceed the limit on reads |
 | [`lost_map_reverts_procedure_version`](bugs/lost_map_reverts_procedure_version.md) | Limit | Until an informed node returns, the survivors have the disks and messages of a run without the deployment, in which they must serve the older version |
@@ -52,8 +52,7 @@ A bug's name links to its entry, which has the full argument.
 | [`erasure_misses_old_disks`](bugs/erasure_misses_old_disks.md) | Fix to try | A limit for disks from before cluster version 3, of which no trace exists. For the rest, record each removed member's address until that node confirms its deletion |
 | [`deleted_group_id_is_never_erased`](bugs/deleted_group_id_is_never_erased.md) | Fix to try | The proof shows only that a guessed id can be confirmed. Key the remains of a deleted group by a hash of its id, so that no file or backup lists the id |
 | **Crashes, hangs and full disks** | | |
-| [`saturated_peers_stall_catch_up`](bugs/saturated_peers_stall_catch_up.md) | Fix to try | No proof: the live load alone is below the capacity. The bulk queue has a fixed share of the loop; lower it while live requests are refused, down to the share that still reduces the backlog |
-| `ten_minute_outage_starves_live_traffic` | Fix to try | No proof. Repeat the run with the later fixes of the stream, and trace what remains |
+| [`saturated_peers_stall_catch_up`](bugs/saturated_peers_stall_catch_up.md) | Fix to try | No proof: the live load alone is below the capacity. [A stream that is behind its schedule](bugs/ten_minute_outage_starves_live_traffic.md) yields to no peer. Slow it while its peers refuse live requests, down to the rate that still reduces the backlog |
 | [`row_deletes_wait_behind_missed_puts`](bugs/row_deletes_wait_behind_missed_puts.md) | Attempt failed | Promoting a witness for a large group filled its disk too. Without a majority of sites with space it is a limit, since the node can neither drop its rows nor store the puts |
 | [`deletes_without_space_fail_reads`](bugs/deletes_without_space_fail_reads.md) | Fix to try | That no leader knows what the others send is no proof. A full voter can grant each leader a share of its remaining WAL. For the restart, keep a preallocated file that the replay may release |
 | [`move_refills_small_disk`](bugs/move_refills_small_disk.md) | Fix to try | No proof. Let the source sum the shard's bytes before the copy, and keep that size in the shard map |

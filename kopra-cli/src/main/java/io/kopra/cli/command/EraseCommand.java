@@ -16,6 +16,7 @@ import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
 import io.kopra.cli.framework.Text;
+import io.kopra.cli.job.JobStore;
 import io.kopra.client.AdminClient;
 import io.kopra.client.KopraClient;
 import io.kopra.core.model.ShardRecords;
@@ -84,6 +85,15 @@ final class EraseCommand implements KopraCommand {
                                 membership,
                                 PrepareErasureRequest.newBuilder().setChecksDeadLetters(true))
                         .failures());
+            }
+            if (failures.isEmpty()) {
+                try {
+                    new JobStore(client, connection.getTimeout()).eraseErrors();
+                } catch (RuntimeException exception) {
+                    // A client can also write a malformed row into that group.
+                    failures.add(
+                            "The errors in group " + JobStore.GROUP_ID + " are not erased: " + exception.getMessage());
+                }
             }
             terminal.printProgress("Waiting until every voter has applied the earlier deletions");
             Preparation preparation = runPhase(admin, membership, PrepareErasureRequest.newBuilder());

@@ -107,12 +107,13 @@ public final class JobCommand {
             checkArgument(callsPerSecond > 0, "--rate must be positive, but is %s", callsPerSecond);
             JobStore.Task task =
                     new JobStore.Task(procedure, DataEncoding.formatHex(encoding.parseBytes(argument)), groupPrefix);
+            Map<String, String> errors;
             try (AdminClient admin = connection.openAdminClient()) {
                 ClusterControl control = new ClusterControl(
                         admin, ShardMapReader.fetchShardMap(admin, store.timeout()), store.timeout());
-                new JobRunner(store, control).runJob(name, task, callsPerSecond, terminal::printProgress);
+                errors = new JobRunner(store, control).runJob(name, task, callsPerSecond, terminal::printProgress);
             }
-            Progress progress = store.readProgress(name);
+            Progress progress = store.readProgress(name).replaceErrors(errors);
             return progress.isFinished()
                     ? describeJob(progress)
                     : describeJob(progress)

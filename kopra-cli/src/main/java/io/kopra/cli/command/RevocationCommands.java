@@ -37,6 +37,10 @@ final class RevocationCommands {
 
     private record KeyList(List<KeyRow> revokedKeys) {}
 
+    private static final String NODE_KEY_WARNING =
+            "A node's key can act as an admin's, so its revocation also stops every admin's timers and messages from before"
+                    + " cluster version 3. See `kopra timer resume` and `kopra dead-letter replay`";
+
     private RevocationCommands() {}
 
     /** Prints the revoked keys that result. */
@@ -44,14 +48,14 @@ final class RevocationCommands {
         @Mixin
         ConnectionOptions connection = new ConnectionOptions();
 
-        abstract ShardMap computeMap(MembershipAdmin admin, View view)
+        abstract ShardMap computeMap(MembershipAdmin admin, View view, Terminal terminal)
                 throws IOException, InterruptedException, CertificateParsingException;
 
         @Override
         public final CommandResult runCommand(Terminal terminal) throws Exception {
             try (AdminClient client = connection.openAdminClient()) {
                 MembershipAdmin admin = new MembershipAdmin(client, connection.getTimeout());
-                ShardMap shardMap = computeMap(admin, AdminViews.fetchView(admin));
+                ShardMap shardMap = computeMap(admin, AdminViews.fetchView(admin), terminal);
                 if (!(this instanceof ListRevoked)) {
                     RevocationBarrier.awaitEnforcement(client, shardMap, connection.getTimeout());
                 }
@@ -81,7 +85,7 @@ final class RevocationCommands {
         boolean isForced;
 
         @Override
-        ShardMap computeMap(MembershipAdmin admin, View view)
+        ShardMap computeMap(MembershipAdmin admin, View view, Terminal terminal)
                 throws IOException, InterruptedException, CertificateParsingException {
             TlsFiles ownFiles = connection.loadConfig().tls();
             if (ownFiles == null) {
@@ -91,7 +95,7 @@ final class RevocationCommands {
             for (X509Certificate certificate : PemFiles.readCertificates(file)) {
                 // A chain also has the certificates of its issuers.
                 if (certificate.getBasicConstraints() < 0) {
-                    keys.add(createRevokedKey(certificate, ownFiles));
+                    keys.add(createRevokedKey(certificate, ownFiles, terminal));
                 }
             }
             if (keys.isEmpty()) {
@@ -112,7 +116,7 @@ final class RevocationCommands {
             return Credential.hashPublicKey(PemFiles.readCertificates(ownFiles.certificate())[0]);
         }
 
-        private RevokedKey createRevokedKey(X509Certificate certificate, TlsFiles ownFiles)
+        private RevokedKey createRevokedKey(X509Certificate certificate, TlsFiles ownFiles, Terminal terminal)
                 throws IOException, CertificateParsingException {
             String keyHash = Credential.hashPublicKey(certificate);
             if (!isForced && keyHash.equals(hashOwnKey(ownFiles))) {
@@ -130,10 +134,13 @@ final class RevocationCommands {
                     throw exception;
                 }
             }
-            if (!isForced && Identity.NODE.equals(identity)) {
-                throw createRefusal(
-                        file
-                                + " is a node's certificate. Give that node a new key or decommission it, and then pass --force");
+            if (Identity.NODE.equals(identity)) {
+                if (!isForced) {
+                    throw createRefusal(file
+                            + " is a node's certificate. Give that node a new key or decommission it, and then pass --force. "
+                            + NODE_KEY_WARNING);
+                }
+                terminal.printProgress(NODE_KEY_WARNING);
             }
             return key.setKeyHash(keyHash)
                     .setSubject(certificate.getSubjectX500Principal().getName())
@@ -152,7 +159,7 @@ final class RevocationCommands {
         String keyHash = "";
 
         @Override
-        ShardMap computeMap(MembershipAdmin admin, View view) throws InterruptedException {
+        ShardMap computeMap(MembershipAdmin admin, View view, Terminal terminal) throws InterruptedException {
             if (view.shardMap().getRevokedKeysList().stream()
                     .noneMatch(key -> key.getKeyHash().equals(keyHash))) {
                 throw new CommandException("NOT_FOUND", "No revoked key has the hash " + keyHash);
@@ -165,7 +172,7 @@ final class RevocationCommands {
     @Command(name = "list-revoked", description = "Show the revoked keys.")
     static final class ListRevoked extends RevocationCommand {
         @Override
-        ShardMap computeMap(MembershipAdmin admin, View view) {
+        ShardMap computeMap(MembershipAdmin admin, View view, Terminal terminal) {
             return view.shardMap();
         }
     }

@@ -85,6 +85,11 @@ record GroupCaller(KopraClient client, JobStore.Job job, RateLimiter rateLimiter
         return client.executeCommit(groupId, commit.build(), timeout);
     }
 
+    /** Returns an error of {@link #runSteps} without the group's text, which may quote a row. */
+    static String removeErrorText(String error) {
+        return error.split(": ", 2)[0];
+    }
+
     private static String describeError(RequestError error) {
         String code = error.getRefusalCode().isEmpty() ? error.getCode().name() : error.getRefusalCode();
         return code + ": " + Ascii.truncate(error.getMessage(), 300, "...");

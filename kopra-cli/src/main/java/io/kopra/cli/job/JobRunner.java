@@ -34,6 +34,7 @@ public final class JobRunner {
     private final ClusterControl control;
     private final PartitionLister lister;
     private final AtomicInteger failureCount = new AtomicInteger();
+    private final Map<String, String> errorsByGroupId = new ConcurrentHashMap<>();
 
     public JobRunner(JobStore store, ClusterControl control) {
         this.store = store;
@@ -41,7 +42,9 @@ public final class JobRunner {
         this.lister = new PartitionLister(control);
     }
 
-    public void runJob(String name, JobStore.Task task, double callsPerSecond, Consumer<String> progressPrinter) {
+    /** Returns the errors of this run by group id. The store has only their codes. */
+    public Map<String, String> runJob(
+            String name, JobStore.Task task, double callsPerSecond, Consumer<String> progressPrinter) {
         int shardCount = control.fetchCurrentMap().getShardsCount();
         int shardsPerPartition = lister.chooseShardsPerPartition(ListGroupsRequest.getDefaultInstance());
         Job job = store.startRun(new Job(name, UUID.randomUUID().toString(), task, shardCount, shardsPerPartition, 1));
@@ -73,6 +76,7 @@ public final class JobRunner {
             progress.addCompleted(partition.endShard() - partition.firstShard());
         });
         progress.finishStep();
+        return errorsByGroupId;
     }
 
     private PartitionResult visitPartition(
@@ -89,7 +93,8 @@ public final class JobRunner {
                 groupIds,
                 CONCURRENT_GROUPS,
                 groupId -> caller.runSteps(groupId).ifPresent(error -> {
-                    failures.put(groupId, error);
+                    errorsByGroupId.put(groupId, error);
+                    failures.put(groupId, GroupCaller.removeErrorText(error));
                     if (failureCount.incrementAndGet() > MAX_FAILED_GROUPS) {
                         throw new CommandException(
                                 "JOB_FAILED",

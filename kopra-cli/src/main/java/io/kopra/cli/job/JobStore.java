@@ -1,5 +1,6 @@
 package io.kopra.cli.job;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.ReadTransaction;
@@ -23,21 +24,29 @@ import org.jspecify.annotations.Nullable;
 public record JobStore(KopraClient client, Duration timeout) {
     public static final String GROUP_ID = "kopra-jobs";
 
+    private static final String ERASED_ERROR = "ERASED";
+
     /** What a job does. Each of its runs must name the same. */
     public record Task(String procedure, String argumentHex, String groupPrefix) {}
 
     /** {@code id} is random, and is part of each call's transaction id. */
     public record Job(String name, String id, Task task, int shardCount, int shardsPerPartition, int runCount) {}
 
-    /** A partition whose groups have all been called. {@code failures} has the errors by group id. */
+    /** A partition whose groups have all been called. {@code failures} has the error codes by group id. */
     record PartitionResult(long finishedGroupCount, Map<String, String> failures) {}
 
     public record Progress(
-            Job job,
-            boolean isFinished,
-            int visitedShardCount,
-            long finishedGroupCount,
-            Map<String, String> failures) {}
+            Job job, boolean isFinished, int visitedShardCount, long finishedGroupCount, Map<String, String> failures) {
+        /** Returns a copy in which {@code errors}, by group id, replace the stored error codes. */
+        public Progress replaceErrors(Map<String, String> errors) {
+            return new Progress(
+                    job,
+                    isFinished,
+                    visitedShardCount,
+                    finishedGroupCount,
+                    new TreeMap<>(Maps.transformEntries(failures, errors::getOrDefault)));
+        }
+    }
 
     /** Creates {@code newJob}, or counts another run of the job with its name. */
     Job startRun(Job newJob) {
@@ -100,6 +109,26 @@ public record JobStore(KopraClient client, Duration timeout) {
             transaction.deleteRange(Key.fromElements("partition", name).getPrefixRange());
             return true;
         });
+    }
+
+    /** Overwrites each stored error, which may quote a deleted value. Its group stays failed. */
+    public void eraseErrors() {
+        for (Progress progress : listJobs()) {
+            if (progress.failures().values().stream().allMatch(ERASED_ERROR::equals)) {
+                continue;
+            }
+            runTransaction(transaction -> {
+                readResults(transaction, progress.job()).forEach((partitionIndex, result) -> {
+                    if (!result.failures().isEmpty()) {
+                        result.failures().replaceAll((_, _) -> ERASED_ERROR);
+                        transaction.putValue(
+                                Key.fromElements("partition", progress.job().name(), partitionIndex),
+                                encodeValue(result));
+                    }
+                });
+                return true;
+            });
+        }
     }
 
     private static Progress computeProgress(ReadTransaction transaction, Job job) {

@@ -55,6 +55,8 @@ class CertificateRevocationTest {
                             "revoke",
                             Objects.requireNonNull(adminConfig.tls()).certificate())
                     .requireError(1, "INVALID_REQUEST", "--force");
+            cli.runJson("cert", "revoke", certificates.resolve("a1.crt"))
+                    .requireError(1, "INVALID_REQUEST", "every admin's timers");
 
             Path data = cluster.getDataDirectory("a1").resolve("data");
             Path oldData = directory.resolve("old-data");

@@ -12,6 +12,7 @@ import io.kopra.embedded.EmbeddedKopra;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -131,11 +132,33 @@ class JobTest {
     }
 
     @Test
+    void printsAnErrorTextAndStoresOnlyItsCode() {
+        cli.runJson("put", "user/a", "refuse", "final").requireSuccess();
+
+        for (int run = 0; run < 2; run++) {
+            assertThat(cli.runJson(RUN).requireError(1, "JOB_FAILED").toString())
+                    .contains("NEVER: Not this group");
+        }
+
+        assertThat(cli.runJson("scan", JobStore.GROUP_ID).requireSuccess().toString())
+                .contains("NEVER")
+                .doesNotContain("Not this group");
+    }
+
+    @Test
     void resumesAfterAnErasure() {
         cli.runJson("put", "user/a", "refuse", "retryable").requireSuccess();
         cli.runJson(RUN).requireError(1, "JOB_FAILED");
         cli.runJson("delete", "user/a", "refuse").requireSuccess();
+        // Release 0.6.0 stored each error's text.
+        JobStore store = new JobStore(kopra.getClient(), TIMEOUT);
+        JobStore.Job job = store.readProgress("first").job();
+        store.readResults(job).forEach((partitionIndex, result) -> {
+            result.failures().replaceAll((_, _) -> "LATER: private value");
+            store.saveResult(job, partitionIndex, result);
+        });
         cli.runJson("node", "erase-deleted").requireSuccess();
+        assertThat(store.readProgress("first").failures()).containsExactly(Map.entry("user/a", "ERASED"));
 
         cli.runJson(RUN).requireSuccess();
 

@@ -9,6 +9,7 @@ import io.kopra.api.proto.Row;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Authority;
 import io.kopra.core.proto.EncodedDeadLetter;
+import io.kopra.core.proto.EncodedLetterContent;
 import io.kopra.core.proto.EncodedOutboxMessage;
 import io.kopra.core.proto.EncodedQueueMessage;
 import io.kopra.core.wire.SharingOutput;
@@ -49,6 +50,20 @@ public record EncodedExport(ExportedMessage envelope, int contentFieldNumber, By
                 ExportedMessage.DEAD_LETTER_FIELD_NUMBER,
                 stored.getDeadLetter(),
                 0);
+    }
+
+    /** Returns this dead letter without an error text that may quote a row. The error's codes stay. */
+    EncodedExport omitErrorText() {
+        EncodedLetterContent letter = StoredMessages.parseMessage(EncodedLetterContent.parser(), content);
+        if (letter.getError().getMessage().isEmpty()
+                || letter.getError().equals(Evaluator.RECEIVER_DELETED)
+                || letter.getError().equals(Evaluator.SENDER_REVOKED)) {
+            return this;
+        }
+        EncodedLetterContent.Builder erased = letter.toBuilder();
+        erased.getErrorBuilder().setMessage(ErasureSteps.ERASED_ERROR_TEXT);
+        return new EncodedExport(
+                envelope, contentFieldNumber, SharingOutput.encodeMessage(erased.build()), receiverCount);
     }
 
     private static ExportedMessage.Builder createEnvelope(Authority authority) {

@@ -20,7 +20,7 @@ import io.kopra.core.proto.TransactionRecord;
 /** Evaluates the calls of an {@link io.kopra.core.erasure.ErasureSweeper}.  */
 final class ErasureSteps {
     private static final int MAX_PAGES_PER_STEP = 8;
-    private static final String ERASED_ERROR_TEXT = "The error's text is erased; a replay shows it again";
+    static final String ERASED_ERROR_TEXT = "The error's text is erased; a replay shows it again";
 
     private ErasureSteps() {}
 
@@ -110,8 +110,9 @@ final class ErasureSteps {
         for (Row row : page.getRowsList()) {
             StoredDeadLetter.Builder letter = Inbox.decodeDeadLetter(row.getValue(), entry).toBuilder();
             RequestError error = letter.getDeadLetter().getError();
-            if (!error.equals(Evaluator.RECEIVER_DELETED) && !error.getMessage().equals(ERASED_ERROR_TEXT)) {
-                letter.getDeadLetterBuilder().setError(KopraException.createError(error.getCode(), ERASED_ERROR_TEXT));
+            RequestError erasedError = KopraException.createError(error.getCode(), ERASED_ERROR_TEXT);
+            if (!error.equals(Evaluator.RECEIVER_DELETED) && !error.equals(erasedError)) {
+                letter.getDeadLetterBuilder().setError(erasedError);
                 entry.addMutation(RowSpace.DEAD_LETTERS.createPut(
                         row.getKey(), letter.build().toByteString()));
             }

@@ -39,7 +39,7 @@ public final class Evaluator {
     static final RequestError RECEIVER_DELETED =
             KopraException.createError(ErrorCode.CONDITION_FAILED, "The receiving group is deleted");
 
-    private static final RequestError SENDER_REVOKED =
+    static final RequestError SENDER_REVOKED =
             KopraException.createError(ErrorCode.PERMISSION_DENIED, "The key of the message's sender is revoked");
 
     private static final Response DELETION_UNFINISHED = Response.newBuilder()

@@ -53,6 +53,12 @@ public final class GroupExport {
     /** In its row, in the encoded chunk, and compressed. */
     private static final int MESSAGE_COPY_COUNT = 3;
 
+    /** Bounds the quoted rows that one chunk reads. Each query scans the rows of its records again. */
+    private static final int MAX_CHUNK_QUOTED_BYTES = 32 << 20;
+
+    private static final String OMITTED_ERROR_TEXT = "A backup omits the error's text, which may quote deleted data";
+
+    private final QuoteChecker quoteChecker = new QuoteChecker(this::readQuotedValue);
     private final GroupState state;
     private final GroupChunk head;
     private final CutRows rows;
@@ -67,7 +73,7 @@ public final class GroupExport {
     private long byteCount;
     private int receiverCount;
 
-    /** The size of the rows that the chunk's transaction records quote. */
+    /** The size of the quoted rows that the chunk has read. */
     private long quotedBytes;
 
     /** A query has no reservation for decoded messages, which can take 25 times their encoded size. */
@@ -218,7 +224,9 @@ public final class GroupExport {
                 range.setEnd(nextPageToken);
             }
             // An exported message also depends on the rows of its deliveries, and a record on the rows that it quotes.
+            // An earlier release exported the error texts of dead letters.
             if (spaces.get(index) == RowSpace.OUTBOX_MESSAGES
+                    || hasMessages(spaces.get(index))
                     || mayHaveQuotes(spaces.get(index))
                     || rows.hasBeforeImages(range.build())
                     || !test.test(range.build())) {
@@ -307,7 +315,7 @@ public final class GroupExport {
         return byteCount >= MAX_CHUNK_BYTES
                 || chunk.getRowsCount() + chunk.getTransactionRowsCount() + chunk.getTimerRowsCount() >= MAX_CHUNK_ROWS
                 || receiverCount >= Limits.MAX_MESSAGES
-                || quotedBytes >= QuotedRows.MAX_CHECKED_BYTES;
+                || quotedBytes >= MAX_CHUNK_QUOTED_BYTES;
     }
 
     private void addRow(RowSpace space, Row row) {
@@ -329,7 +337,7 @@ public final class GroupExport {
                     chunk.addFiredTimerRows(timerRow);
                 }
             }
-            case DEAD_LETTERS -> addMessage(EncodedExport.convertDeadLetter(row));
+            case DEAD_LETTERS -> addMessage(EncodedExport.convertDeadLetter(row).omitErrorText());
             case TIMERS, TIMERS_ALTERNATE -> chunk.addTimerRows(RowSpace.decodeRow(row));
             default -> chunk.addTransactionRows(mayHaveQuotes(space) ? eraseDeletedQuotes(row) : row);
         }
@@ -340,15 +348,20 @@ public final class GroupExport {
                 && (space == RowSpace.TRANSACTION_IDS || space == RowSpace.getRestoredIdSpace(state));
     }
 
-    /** The record keeps its position and error code, so its id never executes again. */
+    /** The record keeps its position, error code and refusal code, so its id never executes again. */
     private Row eraseDeletedQuotes(Row recordRow) {
         TransactionRecord record = StoredMessages.parseMessage(TransactionRecord.parser(), recordRow.getValue());
-        return QuotedRows.quotesDeletedData(record, this::readQuotedValue)
-                ? recordRow.toBuilder()
-                        .setValue(ResultEraser.markErased(record, Jobs.classifyResult(record.getResult()))
-                                .toByteString())
-                        .build()
-                : recordRow;
+        if (!quoteChecker.quotesDeletedData(record, slice)) {
+            return recordRow;
+        }
+        TransactionRecord.Builder erased =
+                ResultEraser.markErased(record, Jobs.classifyResult(record.getResult())).toBuilder();
+        if (record.hasError()) {
+            erased.getErrorBuilder()
+                    .setRefusalCode(record.getError().getRefusalCode())
+                    .setMessage(OMITTED_ERROR_TEXT);
+        }
+        return recordRow.toBuilder().setValue(erased.build().toByteString()).build();
     }
 
     private @Nullable ByteString readQuotedValue(ByteString key) {

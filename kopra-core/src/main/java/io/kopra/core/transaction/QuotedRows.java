@@ -5,13 +5,12 @@ import io.kopra.api.RowReader;
 import io.kopra.api.proto.Mutation;
 import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.Scan;
+import io.kopra.api.table.Table;
 import io.kopra.core.proto.RowQuotes;
-import io.kopra.core.proto.TransactionRecord;
 import io.kopra.core.proto.TransactionRecordOrBuilder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class QuotedRows {
     /** Bounds the index of an output. A larger one is assumed to quote deleted values, if its call has used any row. */
-    private static final int MAX_OUTPUT_BYTES = 64 << 10;
+    static final int MAX_OUTPUT_BYTES = 64 << 10;
 
     /** The same holds for an output that needs more keys. A record must stay within {@code MAX_TRANSACTION_RECORD_BYTES}. */
-    private static final int MAX_KEY_BYTES = 32 << 10;
-
-    /** Bounds what a backup reads for one record. An output whose rows are larger counts as deleted data. */
-    static final int MAX_CHECKED_BYTES = 4 << 20;
+    static final int MAX_KEY_BYTES = 32 << 10;
 
     /** An upper bound of the bytes that a key's tag and length add to a record. */
     private static final int KEY_OVERHEAD_BYTES = 3;
@@ -74,7 +70,9 @@ final class QuotedRows {
             return null;
         }
         RowQuotes.Builder quotes = RowQuotes.newBuilder();
-        if (output.size() > MAX_OUTPUT_BYTES) {
+        // A DUPLICATE_KEY text has formatted index keys, which no comparison with values finds.
+        if (output.size() > MAX_OUTPUT_BYTES
+                || record.getError().getRefusalCode().equals(Table.DUPLICATE_KEY)) {
             return quotes.setIsIncomplete(true).build();
         }
         SubstringIndex substrings = new SubstringIndex(output);
@@ -99,35 +97,7 @@ final class QuotedRows {
                 : quotes.setChecksum(substrings.getMarkedChecksum()).build();
     }
 
-    /**
-     * Returns whether {@code record} may quote bytes that its rows no longer have. An output that is too short for a substring may
-     * be a counter, whose result must survive the next increment, so only the deletion of its row counts.
-     */
-    static boolean quotesDeletedData(TransactionRecord record, Function<ByteString, @Nullable ByteString> userValues) {
-        RowQuotes quotes = record.getQuotes();
-        ByteString output = getOutput(record);
-        if (!record.hasQuotes()) {
-            return false;
-        }
-        // A client's restore can stage any record.
-        if (quotes.getIsIncomplete()
-                || output.size() > MAX_OUTPUT_BYTES
-                || quotes.getSerializedSize() > 2 * MAX_KEY_BYTES) {
-            return true;
-        }
-        SubstringIndex substrings = new SubstringIndex(output);
-        int checkedBytes = 0;
-        for (ByteString key : quotes.getKeysList()) {
-            ByteString value = userValues.apply(key);
-            if (value == null || (checkedBytes += value.size()) > MAX_CHECKED_BYTES) {
-                return true;
-            }
-            substrings.markSubstrings(value);
-        }
-        return substrings.getMarkedChecksum() != quotes.getChecksum();
-    }
-
-    private static ByteString getOutput(TransactionRecordOrBuilder record) {
+    static ByteString getOutput(TransactionRecordOrBuilder record) {
         return record.hasError() ? record.getError().toByteString() : record.getResult();
     }
 }

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.LongPredicate;
 
 /** The hashes of all substrings of {@link #SUBSTRING_BYTES} of one text. Stored checksums depend on the hash function. */
 final class SubstringIndex {
@@ -43,16 +44,43 @@ final class SubstringIndex {
         ByteBuffer bytes = value.asReadOnlyByteBuffer().slice();
         for (int offset = 0, lastOffset = value.size() - SUBSTRING_BYTES; offset <= lastOffset; offset++) {
             long hash = hashSubstring(bytes, offset);
-            if ((filter[computeFilterIndex(hash)] & computeFilterBit(hash)) != 0) {
-                int index = Arrays.binarySearch(sortedHashes, hash);
-                if (index >= 0 && !markedIndexes.get(index)) {
-                    markedIndexes.set(index);
-                    markedChecksum += hash;
-                    hasMarked = true;
-                }
-            }
+            hasMarked |= markHash(hash);
         }
         return hasMarked;
+    }
+
+    /** Marks the substrings whose hashes pass {@code containsHash}. */
+    void markSubstrings(LongPredicate containsHash) {
+        Arrays.stream(sortedHashes).filter(containsHash).forEach(this::markHash);
+    }
+
+    /** Returns a test of whether {@code value} has a substring of the text with a given hash. It resets the marks. */
+    LongPredicate findSubstrings(ByteString value) {
+        markedIndexes.clear();
+        markedChecksum = 0;
+        markSubstrings(value);
+        BitSet foundIndexes = (BitSet) markedIndexes.clone();
+        return hash -> {
+            int index = findIndex(hash);
+            return index >= 0 && foundIndexes.get(index);
+        };
+    }
+
+    private boolean markHash(long hash) {
+        int index = findIndex(hash);
+        if (index < 0 || markedIndexes.get(index)) {
+            return false;
+        }
+        markedIndexes.set(index);
+        markedChecksum += hash;
+        return true;
+    }
+
+    /** Returns a negative number if no substring has {@code hash}. */
+    private int findIndex(long hash) {
+        return (filter[computeFilterIndex(hash)] & computeFilterBit(hash)) == 0
+                ? -1
+                : Arrays.binarySearch(sortedHashes, hash);
     }
 
     /** Returns a hash of the set of marked substrings. */

@@ -366,7 +366,7 @@ final class MapPlanner {
                     && !limits.hasDiskSpace(owner, index)) {
                 targetId = chooseTargetWithSpace(index, owner, ownersById, limits);
                 receiver = ownersById.getOrDefault(targetId, owner);
-                if (targetId == memberId) {
+                if (targetId == ShardRecords.NO_MEMBER) {
                     onWaitForSpace.accept(owner);
                 }
             }

@@ -253,13 +253,17 @@ class ClientStreamTest {
         other.shardMap =
                 ShardMap.newBuilder().setClusterId("current").setVersion(1).build();
         Map<String, List<String>> seeds = Map.of("a", List.of(server.address, other.address));
-        try (AdminClient admin = new AdminClient(new ClientConfig("a", seeds, null, Map.of()))) {
+        ClientConfig config = new ClientConfig("a", seeds, null, Map.of());
+        try (AdminClient admin = new AdminClient(config);
+                AdminClient newAdmin = new AdminClient(config)) {
             // Only the node that is not running has a connection yet, so it answers first.
             admin.fetchShardMap(server.address, Fixtures.TIMEOUT).join();
             assertThat(admin.fetchShardMap(Fixtures.TIMEOUT).join()).isEqualTo(other.shardMap);
 
             other.shardMap = ShardMap.getDefaultInstance();
-            assertThat(admin.fetchShardMap(Fixtures.TIMEOUT).join()).isEqualTo(server.shardMap);
+            assertThat(newAdmin.fetchShardMap(Fixtures.TIMEOUT).join()).isEqualTo(server.shardMap);
+            // A client stays with the cluster that it has reached.
+            assertThat(admin.fetchShardMap(Fixtures.TIMEOUT)).failsWithin(Fixtures.TIMEOUT);
         } finally {
             other.close();
         }

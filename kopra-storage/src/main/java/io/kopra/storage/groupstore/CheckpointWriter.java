@@ -1,6 +1,7 @@
 package io.kopra.storage.groupstore;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -31,6 +32,12 @@ final class CheckpointWriter {
     /** Each swept group has a key on the heap and in the index's batch, however few bytes its pages have. */
     static final int MAX_GROUPS_PER_SWEEP_STEP = 512 * GROUPS_PER_SWEEP_BATCH;
 
+    /** What one step of a fold pass reads to find tombstones, which bounds its duration if it finds none. */
+    private static final int MAX_FOLD_READ_BYTES = 32 << 20;
+
+    /** What the index's row of a group counts as. */
+    private static final int FOLD_READ_BYTES_PER_GROUP = 128;
+
     private static final int MAX_HELPER_COUNT = 7;
 
     /** Helpers join when the next memtable is fuller than the checkpoint is complete, by this fraction. */
@@ -45,6 +52,8 @@ final class CheckpointWriter {
     private interface Task {
         void runTask(GroupWriter writer) throws IOException;
     }
+
+    private record StoredGroup(GroupKey key, GroupRoot root) {}
 
     private record GroupChange(GroupRoot previousRoot, GroupWriter.Update update) {}
 
@@ -101,7 +110,10 @@ final class CheckpointWriter {
             throws IOException {
         planTasks();
         if (sweepStep != null) {
-            sweepGroups(sweepStep, pauseAction);
+            if (sweepStep.remainingBytes > 0) {
+                sweepGroups(sweepStep, pauseAction);
+            }
+            foldTombstones(sweepStep, pauseAction);
             sweepStep.writePosition(batch);
         }
         runTasks(_ -> {
@@ -186,14 +198,7 @@ final class CheckpointWriter {
         GroupWriter writer = createWriter(sweepReader);
         do {
             ByteString firstGroupKey = GroupKey.extractGroupKey(step.position);
-            List<GroupKey> groups = new ArrayList<>();
-            previous.view()
-                    .scanRange(
-                            IndexTable.GROUPS,
-                            new KeyRange(firstGroupKey.toByteArray(), RootIndex.END_KEY),
-                            false,
-                            (key, _) -> groups.add(new GroupKey(key.toByteArray()))
-                                    && groups.size() <= GROUPS_PER_SWEEP_BATCH);
+            List<GroupKey> groups = Lists.transform(listGroupBatch(firstGroupKey), StoredGroup::key);
             // A larger group has enough reads of its own for a batch.
             sweepReader.readAhead(groups.stream()
                     .map(group -> roots.readRoot(group, previous, Access.UNCACHED))
@@ -218,13 +223,70 @@ final class CheckpointWriter {
                 step.position = endKey == null
                         ? getStartPosition(groups, index + 1)
                         : getStartPosition(groups, index).concat(ByteString.copyFrom(endKey));
-                if (getFillFraction() < PACED_FILL_FRACTION / 2 && output.syncStep()) {
-                    pauseAction.run();
-                }
+                paceSweep(pauseAction);
             }
         } while (step.remainingBytes > 0
                 && !step.position.isEmpty()
                 && sweptGroupKeys.size() < MAX_GROUPS_PER_SWEEP_STEP);
+    }
+
+    /** Advances the fold pass. Like the sweep, which precedes it and folds its own groups, it precedes all tasks. */
+    private void foldTombstones(ErasureSweep.Step step, Runnable pauseAction) throws IOException {
+        if (step.foldPosition == null) {
+            return;
+        }
+        PageReader foldReader = reader.copyReader();
+        GroupWriter writer = createWriter(foldReader);
+        int maxSweptCount = sweptGroupKeys.size() + MAX_GROUPS_PER_SWEEP_STEP;
+        long remainingReadBytes = MAX_FOLD_READ_BYTES;
+        while (step.foldPosition != null && remainingReadBytes > 0 && sweptGroupKeys.size() < maxSweptCount) {
+            reader.segments.countStep();
+            List<StoredGroup> groups = listGroupBatch(step.foldPosition);
+            List<PageRef> readDeltas = groups.stream()
+                    .flatMap(group -> GroupWriter.listPointerDeltas(group.root()).stream())
+                    .toList();
+            foldReader.readAhead(readDeltas);
+            remainingReadBytes -= (long) groups.size() * FOLD_READ_BYTES_PER_GROUP
+                    + readDeltas.stream().mapToLong(PageRef::storedBytes).sum();
+            for (StoredGroup stored : Iterables.limit(groups, GROUPS_PER_SWEEP_BATCH)) {
+                GroupKey group = stored.key();
+                if (wasSwept(group) || stored.root().deltas().stream().noneMatch(writer::hasTombstone)) {
+                    continue;
+                }
+                if (writer.getBuiltPageBytes() >= step.maxFoldBytes) {
+                    step.foldPosition = ByteString.copyFrom(group.bytes());
+                    return;
+                }
+                sweptGroupKeys.add(ByteBuffer.wrap(group.bytes()));
+                GroupChange change = planChange(group, memtable.findRows(group, memtable.getPublishedBytes()), writer);
+                change.update().requireCompleteFold();
+                writeGroup(change, null);
+                paceSweep(pauseAction);
+            }
+            step.foldPosition = groups.size() > GROUPS_PER_SWEEP_BATCH
+                    ? ByteString.copyFrom(groups.getLast().key().bytes())
+                    : null;
+        }
+    }
+
+    /** Returns one batch of groups from {@code firstGroupKey} on, and the first group of the next batch if there is one. */
+    private List<StoredGroup> listGroupBatch(ByteString firstGroupKey) {
+        List<StoredGroup> groups = new ArrayList<>();
+        previous.view()
+                .scanRange(
+                        IndexTable.GROUPS,
+                        new KeyRange(firstGroupKey.toByteArray(), RootIndex.END_KEY),
+                        false,
+                        (key, value) -> groups.add(new StoredGroup(
+                                        new GroupKey(key.toByteArray()), GroupRoot.decodeRoot(value.toByteArray())))
+                                && groups.size() <= GROUPS_PER_SWEEP_BATCH);
+        return groups;
+    }
+
+    private void paceSweep(Runnable pauseAction) throws IOException {
+        if (getFillFraction() < PACED_FILL_FRACTION / 2 && output.syncStep()) {
+            pauseAction.run();
+        }
     }
 
     private static ByteString getStartPosition(List<GroupKey> groups, int index) {

@@ -258,8 +258,7 @@ public final class GroupStore implements OrderedStore, Closeable {
     public void startErasure() throws IOException {
         runExclusively(() -> {
             writeCheckpoint();
-            segments.setNeedsErasure(true);
-            sweep.restartPass();
+            sweep.startErasure();
             erasureFailureCount = 0;
             erasureCheckpointNumber = generations.getCurrent().checkpoint().number();
         });
@@ -276,7 +275,9 @@ public final class GroupStore implements OrderedStore, Closeable {
                 throw new DiskFullException(
                         "No disk space to rewrite a page file, so deleted data remains in data/pages");
             }
-            return !segments.hasUnerasedFile() && generations.getOldestCheckpointNumber() >= erasureCheckpointNumber;
+            return !sweep.isErasing()
+                    && !segments.hasUnerasedFile()
+                    && generations.getOldestCheckpointNumber() >= erasureCheckpointNumber;
         } finally {
             checkpointLock.unlock();
         }
@@ -405,15 +406,11 @@ public final class GroupStore implements OrderedStore, Closeable {
         return wasOutOfSpace && !hasElapsed(lastCheckpointMillis, FULL_DISK_INTERVAL);
     }
 
-    private boolean isErasing() {
-        return segments.getLiveSegments().stream().anyMatch(Segment::needsErasure);
-    }
-
     private void writeDueCheckpoint(boolean isDiskFull, Runnable pauseAction) throws IOException {
         if (isWaitingForSpace()) {
             return;
         }
-        boolean isErasing = isErasing();
+        boolean isErasing = sweep.isErasing();
         boolean isDue = isMemtableDue(isDiskFull);
         SpaceBudget.Limits limits = spaceBudget.computeLimits(isDiskFull);
         boolean isShortOfSpace = limits.isShortOfSpace();
@@ -467,7 +464,7 @@ public final class GroupStore implements OrderedStore, Closeable {
                 checkpointer.getLastWrittenBytes(),
                 limits,
                 sweep.isUrgent());
-        return sweep.addStep(plan, lastPlanMillis, isErasing(), limits);
+        return sweep.addStep(plan, lastPlanMillis, limits);
     }
 
     private void freezeMemtable() {
@@ -549,7 +546,7 @@ public final class GroupStore implements OrderedStore, Closeable {
             throws IOException {
         lastCheckpointMillis = resources.clock().millis();
         wasOutOfSpace = true;
-        boolean isErasureStep = plan.sweepBytes() > 0 && isErasing();
+        boolean isErasureStep = plan.sweepBytes() > 0 && sweep.isErasing();
         boolean hasFollowedPlan = false;
         // A migration has checked its own space, and its checkpoints free none.
         long maxBytes = hasFrozenAppendedRows ? Long.MAX_VALUE : spaceBudget.computeWritableBytes();
@@ -580,7 +577,7 @@ public final class GroupStore implements OrderedStore, Closeable {
     private void recordErasureStep(boolean hasFollowedPlan) {
         erasureFailureCount = hasFollowedPlan ? 0 : erasureFailureCount + 1;
         if (erasureFailureCount >= MAX_ERASURE_FAILURE_COUNT) {
-            segments.setNeedsErasure(false);
+            sweep.cancelErasure();
         }
     }
 

@@ -90,6 +90,26 @@ final class GroupWriter {
         reader.readAhead(pages);
     }
 
+    long getBuiltPageBytes() {
+        return writer.getBuiltPageBytes();
+    }
+
+    /** Returns the deltas that {@link #hasTombstone} may read, because their counts include pointers. */
+    static List<PageRef> listPointerDeltas(GroupRoot root) {
+        return root.deltas().stream()
+                .filter(delta -> delta.hasFlag(PageRef.HAS_POINTERS))
+                .toList();
+    }
+
+    boolean hasTombstone(PageRef delta) {
+        if (!delta.hasFlag(PageRef.HAS_POINTERS)) {
+            return delta.count() > 0;
+        }
+        try (Page page = reader.readPage(delta, Access.UNCACHED)) {
+            return delta.count() > page.listPointers().size();
+        }
+    }
+
     /** The change of one group. */
     final class Update implements TreeUpdate.ChangeFilter {
         final GroupKey group;
@@ -173,6 +193,11 @@ final class GroupWriter {
 
         private boolean mayHaveHiddenLargeValue(PageRef ref) {
             return writes != null && PageFinder.mayHaveHiddenLargeValue(ref, writes);
+        }
+
+        /** Makes {@link #writeGroup} leave no delta. */
+        void requireCompleteFold() {
+            isCompleteFold = true;
         }
 
         /** Returns a root that has the writes, and no record in a victim or in {@code sweep}. */

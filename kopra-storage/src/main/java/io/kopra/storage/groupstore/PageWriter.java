@@ -28,6 +28,7 @@ final class PageWriter {
     private int contentBytes;
     private @Nullable SweepRange sweep;
     private boolean isMovingLeaf;
+    private long builtPageBytes;
 
     PageWriter(PageReader reader, CheckpointOutput output, GroupStoreSettings settings) {
         this.reader = reader;
@@ -41,6 +42,11 @@ final class PageWriter {
 
     boolean isGroupActive() {
         return isGroupActive;
+    }
+
+    /** Returns the stored size of all pages from {@link #finishPage}. */
+    long getBuiltPageBytes() {
+        return builtPageBytes;
     }
 
     /** Returns null unless the erasure sweep is at the current group. */
@@ -90,6 +96,7 @@ final class PageWriter {
         SegmentWriter segments =
                 isDelta && isGroupActive ? output.getWriter(CheckpointOutput.Kind.DELTAS) : selectTreeSegments();
         long address = segments.appendPage(record, group, isDelta ? null : firstKey);
+        builtPageBytes += record.limit();
         values.finishPage();
         boolean isNeededSoon = !isSplitOff && (level != 0 || cachesLeaves);
         if ((isGroupActive || (isMovingLeaf && cachesLeaves))

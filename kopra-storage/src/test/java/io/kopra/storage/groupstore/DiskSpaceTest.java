@@ -152,6 +152,33 @@ class DiskSpaceTest {
         assertThat(fixture.directory.getMinFreeBytes()).isGreaterThanOrEqualTo(protectedBytes);
     }
 
+    /** The fold pass rewrites the leaves of all groups before any segment counts as erased. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void erasureOfTombstonesInAllGroupsKeepsTheReserve(boolean isDiskFull) throws IOException {
+        int segmentBytes = 32 << 10;
+        fixture = new StoreFixture(new GroupStoreSettings(segmentBytes, 1 << 20, 1 << 10, 6 << 10, segmentBytes));
+        appendRows(300, 16, 1_000);
+        fixture.applyWrites(IntStream.range(0, 300)
+                .<StoreWrite>mapToObj(group -> new StoreWrite.Delete(Table.ROWS, createKey(group, 3)))
+                .toList());
+        fixture.store.writeCheckpoint();
+        long protectedBytes = 6L * segmentBytes;
+        long thresholdBytes = 3 * protectedBytes;
+        limitDisk((isDiskFull ? 2 : 4) * protectedBytes, new DiskReserve(protectedBytes, thresholdBytes));
+        long maxWrittenBytes = fixture.directory.getWrittenBytes() + 4 * fixture.store.getFileBytes();
+
+        fixture.store.startErasure();
+        for (int poll = 0; poll < 3_000 && !fixture.store.isErasureComplete(); poll++) {
+            fixture.runMaintenanceAfter(SECOND, isDiskFull);
+        }
+
+        assertThat(fixture.store.isErasureComplete()).isTrue();
+        assertThat(fixture.directory.getWrittenBytes()).isLessThan(maxWrittenBytes);
+        assertThat(fixture.directory.getMinFreeBytes())
+                .isGreaterThanOrEqualTo(isDiskFull ? protectedBytes : thresholdBytes);
+    }
+
     @Test
     void replacedRowsAreCleanedBeforeTheyReachTheReserve() throws IOException {
         appendRows(40, 100, 5_000);

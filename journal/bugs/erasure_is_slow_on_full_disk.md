@@ -9,6 +9,8 @@
 **Fix.** Cleaning copies no hidden row, so it erases a file too. While a requested or overdue pass waits for space, every second checkpoint cleans one file that the pass must empty.
 It does so only if the moved pages fit in the spare space, and, on a disk that is not full, above the reserve. The two stores now take 2.0 and 2.4 times their size.
 
+It does copy tombstones, so a requested pass folds them first: see [erasure_keeps_indexed_values](erasure_keeps_indexed_values.md).
+
 **Cost.** Such a pass does not gather each group's values, as the sweep does.
 
 **Not covered.** With three files of free space, the erasure of such a store failed for lack of space, and says so. That was not run again. The fix was not run on real processes: the slowdown needs a store of tens of gigabytes.

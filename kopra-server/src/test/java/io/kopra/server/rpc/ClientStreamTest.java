@@ -4,9 +4,11 @@ import static io.kopra.server.Fixtures.takeNext;
 import static io.kopra.server.Fixtures.waitUntil;
 import static io.kopra.server.rpc.KopraServiceTest.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.RequestBatch;
@@ -263,7 +265,7 @@ class ClientStreamTest {
             other.shardMap = ShardMap.getDefaultInstance();
             assertThat(newAdmin.fetchShardMap(Fixtures.TIMEOUT).join()).isEqualTo(server.shardMap);
             // A client stays with the cluster that it has reached.
-            assertThat(admin.fetchShardMap(Fixtures.TIMEOUT)).failsWithin(Fixtures.TIMEOUT);
+            assertThatThrownBy(admin.fetchShardMap(Fixtures.TIMEOUT)::join).hasCauseInstanceOf(KopraException.class);
         } finally {
             other.close();
         }

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.core.model.ShardRecords;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -155,6 +156,45 @@ class ForcedResyncScenarioTest {
 
         losses.repairAndAuditCluster();
         assertThat(script.readCount(GROUP_ID, A)).isOne();
+    }
+
+    /** Seed 93001171. The witness E has the whole log, and only the witness D lists the stable position after it. */
+    @Test
+    void witnessSavesItsEntriesBeforeASkipThatNoRowsCover() {
+        LossScript losses = LossScript.startCluster(2, Collections.nCopies(5, 1));
+        ScriptedCluster script = losses.script();
+        Runnable deliverNotices = script.dropMessages(sent -> sent.body() instanceof Applied);
+        ForkedCluster forked = new ForkedCluster(script);
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B, C));
+        script.runFor(LEASE_NANOS);
+        Runnable restartWitness = script.getMachine(E).cutPower();
+        deliverNotices.run();
+        script.commitWrite(A);
+        losses.rebootMachines(List.of(script.getMachine(D)));
+        script.runFor(5 * LEASE_NANOS);
+
+        script.cluster.getMachines(List.of(A, B, C)).forEach(machine -> machine.getData().wipeDisks().run());
+        restartWitness.run();
+
+        losses.repairAndAuditCluster();
+    }
+
+    /** Seed 91003656. A map has given up the skipped a1, whose backfill needs the forced node. The skipped a2 has returned. */
+    @Test
+    void forcedStartIsWithdrawnIfABackfillNeedsItsNodeAndTheSkippedMembersReturn() {
+        LossScript losses = LossScript.startCluster(2, 2, 1);
+        ScriptedCluster script = losses.script();
+        ScriptedCluster.listGroupIds(6).forEach(groupId -> new ForkedCluster(script).commitPlacement(groupId, A, List.of(A, C)));
+        script.runFor(LEASE_NANOS);
+        List<Runnable> restarts = script.cluster.getMachines(List.of(A)).stream().map(Machine::killProcess).toList();
+        rebootAndForce(losses, C);
+        script.runFor(LEASE_NANOS);
+
+        restarts.getLast().run();
+        script.runUntil(() -> ShardRecords.isEvicted(script.cluster.getMembership().getLatestMap(), 1));
+        restarts.getFirst().run();
+
+        losses.repairAndAuditCluster();
     }
 
     private static LossScript startWithFullSites(int siteCount, Integer... fullSites) {

@@ -119,10 +119,9 @@ public final class GenerationRequester {
                                 .formatted(emptyIds, skippedIds));
             }
             if (skippedIds.stream().allMatch(this::hasReturned)
-                    && lacksIntactMajorityWithout(skippedIds)
                     && lacksIntactMajorityWithout(List.of(ownId))) {
                 throw new RestartException(
-                        "The forced start is withdrawn: members %s have returned, and no map can give up either side during a backfill"
+                        "The forced start is withdrawn: members %s have returned, and no map can give up this member during a backfill"
                                 .formatted(skippedIds));
             }
             // The skipped members may have used any generation that was drawn before a map gives them up.

@@ -1,5 +1,6 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.api.proto.SavedCopy;
 import io.kopra.core.model.ShardRecords;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
@@ -177,6 +178,7 @@ class ForcedResyncScenarioTest {
         restartWitness.run();
 
         losses.repairAndAuditCluster();
+        assertThat(forked.listReportedCopies()).extracting(SavedCopy::getCause).contains(SavedCopy.Cause.LOST_ROWS);
     }
 
     /** Seed 91003656. A map has given up the skipped a1, whose backfill needs the forced node. The skipped a2 has returned. */

@@ -537,7 +537,7 @@ final class CopyPage {
         int chosenIndex = NO_SOURCE;
         List<PulledGroup> pulled = new ArrayList<>();
         for (Group group : groups.values()) {
-            if (group.isPostponed) {
+            if (group.isPostponed || (!hasAllGroups && retainsLastEntries(group))) {
                 continue;
             } else if (isLeftToBackfill(group)) {
                 group.isLost = false;
@@ -752,6 +752,30 @@ final class CopyPage {
                 && group.findRows(group.getStablePosition()) == NO_SOURCE;
     }
 
+    /** Returns whether a resync must skip past committed entries that this replica retains, and that no source has as rows. */
+    private boolean retainsLastEntries(Group group) {
+        Replica replica = group.getReplica();
+        return isResync
+                && hasAllSources
+                && !replica.hasRows()
+                && replica.getStablePosition() < replica.getCommitPosition()
+                && replica.getCommitPosition() < group.getStablePosition()
+                && group.findRows(replica.getCommitPosition()) == NO_SOURCE
+                && !ShardRecords.isSystemGroup(replica.getGroupId());
+    }
+
+    /** Called before a pulled {@code record} is logged. The skip to a recovered state saves those entries itself. */
+    void saveBeforeSkip(GroupRecord record) {
+        Group group = Objects.requireNonNull(groups.get(record.getGroupId()));
+        Replica replica = group.getReplica();
+        if (record.hasSkip()
+                && retainsLastEntries(group)
+                && runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)
+                && !HistoryPoints.hasLaterRecovery(record.getSkip().getState(), replica.getState())) {
+            saver.saveGivenUpWrites(replica, group.getLatestRowsPosition());
+        }
+    }
+
     /** Copies the higher logs that have no entry to pull, and returns the source of the next other one, or {@link #NO_SOURCE}. */
     private int chooseLogSource(Group group) {
         Replica replica = group.getReplica();
@@ -862,7 +886,9 @@ final class CopyPage {
 
     /** Once nothing is left to pull: returns false if some group still lacks rows, which only a later listing can show. */
     boolean canFinish() {
-        if (isResync && !hasAllGroups && groups.values().stream().anyMatch(this::keepsDemotedRows)) {
+        if (isResync
+                && !hasAllGroups
+                && groups.values().stream().anyMatch(group -> keepsDemotedRows(group) || retainsLastEntries(group))) {
             return false;
         }
         return groups.values().stream()

@@ -71,6 +71,9 @@ final class ShardEpochs {
             latestMapVersion = shardMap.getVersion();
             updateLostCopies(shardMap, record);
             recordPlannedMoves(shardMap.getVersion(), record);
+        } else if (record.getEpoch() > getLatestRecord().getEpoch()) {
+            // A lost map may have a higher version.
+            updateLostCopies(shardMap, record);
         }
         long latestVersion = mapVersionsByEpoch.merge(record.getEpoch(), shardMap.getVersion(), Math::max);
         if (latestVersion == shardMap.getVersion()

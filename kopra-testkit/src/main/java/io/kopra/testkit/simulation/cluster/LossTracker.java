@@ -128,6 +128,9 @@ final class LossTracker {
                     || previous.getShards(shard).getIsRecovering()) {
                 continue;
             }
+            if (isReturningRecovery(next, shard)) {
+                continue;
+            }
             if (requestedRecoveries.remove(shard)) {
                 cluster.getObserver().onResetCommitted(shard);
             } else if (ShardRecords.listShardsLosingMajority(previous, declaredLostIds)
@@ -136,6 +139,14 @@ final class LossTracker {
                 cluster.getObserver().onResetRequested(shard);
             }
         }
+    }
+
+    /** Returns whether {@code next} has the record of an unfinished recovery from a lost map, and thus that one's reset token. */
+    private boolean isReturningRecovery(ShardMap next, int shard) {
+        Shard record = next.getShards(shard).toBuilder().clearEpoch().build();
+        return cluster.getMembership().listMaps().stream()
+                .anyMatch(earlier -> earlier.getVersion() < next.getVersion()
+                        && earlier.getShards(shard).toBuilder().clearEpoch().build().equals(record));
     }
 
     /** A survivor handles the frames of the lost members until it adopts the recovery or the eviction, and may drop rows because of them. */

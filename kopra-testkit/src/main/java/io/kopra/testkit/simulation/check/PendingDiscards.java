@@ -19,8 +19,9 @@ final class PendingDiscards {
      * What one process has received.
      *
      * @param rowsPosition the latest rows in a listing, for which the process may drop its own
+     * @param comparedPosition the latest rows in a reply to {@code get_headers}, for which it may give up the shard
      */
-    private record Limits(long stablePosition, long rowsPosition) {}
+    private record Limits(long stablePosition, long rowsPosition, long comparedPosition) {}
 
     /**
      * {@code limits} are from before a fault destroyed the rows at {@code rowsNode}.
@@ -36,14 +37,25 @@ final class PendingDiscards {
     private final Map<Integer, Limits> limitsByMemberId = new HashMap<>();
     private final List<Permit> permits = new ArrayList<>();
 
+    /** Those of each member's last stopped process. A node discards its disk after that stop. */
+    private final List<Permit> stoppedPermits = new ArrayList<>();
+
     void recordStablePosition(int receiverId, long stablePosition) {
-        raiseLimits(receiverId, new Limits(stablePosition, 0));
+        raiseLimits(receiverId, new Limits(stablePosition, 0, 0));
     }
 
     void recordListedHeader(int receiverId, GroupHeader header) {
         raiseLimits(
                 receiverId,
-                new Limits(header.getStablePosition(), header.getLacksRows() ? 0 : header.getCommitPosition()));
+                new Limits(header.getStablePosition(), getRowsPosition(header), 0));
+    }
+
+    void recordComparedHeader(int receiverId, GroupHeader header) {
+        raiseLimits(receiverId, new Limits(0, 0, getRowsPosition(header)));
+    }
+
+    private static long getRowsPosition(GroupHeader header) {
+        return header.getLacksRows() ? 0 : header.getCommitPosition();
     }
 
     private void raiseLimits(int memberId, Limits limits) {
@@ -52,11 +64,14 @@ final class PendingDiscards {
                 limits,
                 (left, right) -> new Limits(
                         Math.max(left.stablePosition, right.stablePosition),
-                        Math.max(left.rowsPosition, right.rowsPosition)));
+                        Math.max(left.rowsPosition, right.rowsPosition),
+ Math.max(left.comparedPosition, right.comparedPosition)));
     }
 
     void recordStop(int memberId) {
         limitsByMemberId.remove(memberId);
+        stoppedPermits.removeIf(permit -> permit.memberId == memberId);
+        permits.stream().filter(permit -> permit.memberId == memberId).forEach(stoppedPermits::add);
         permits.removeIf(permit -> permit.memberId == memberId);
     }
 
@@ -89,6 +104,15 @@ final class PendingDiscards {
         if (record.getDropsRows()) {
             matchingPermits.forEach(permit -> permit.survivingRows.remove(memberId));
         }
+        return node -> matchingPermits.stream().anyMatch(permit -> permit.coversNode(node));
+    }
+
+    /** Like {@link #recordDiscard}, for the release of the member's whole replica, with its shard or with its disk. */
+    Predicate<HistoryNode> recordRelease(int memberId, long commitPosition, boolean isProcessStopped) {
+        List<Permit> matchingPermits = (isProcessStopped ? stoppedPermits : permits).stream()
+                .filter(permit -> permit.memberId == memberId && commitPosition <= permit.limits.comparedPosition)
+                .toList();
+        matchingPermits.forEach(permit -> permit.survivingRows.remove(memberId));
         return node -> matchingPermits.stream().anyMatch(permit -> permit.coversNode(node));
     }
 }

@@ -1,5 +1,8 @@
 package io.kopra.testkit.simulation.check;
 
+import io.kopra.core.proto.CopyReply;
+import io.kopra.core.proto.CopyRequest;
+import io.kopra.core.proto.Handshake;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Maps;
@@ -101,6 +104,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
 
     private final BiMap<Integer, Machine> machinesByDiskId = HashBiMap.create();
     private final Set<Machine> emptyMachines = new HashSet<>();
+    private final Map<Long, List<String>> comparedIdsByRequestId = new HashMap<>();
     private int lastAliasId;
 
     public SafetyChecker(SimulatedCluster cluster, ActionRegistry registry) {
@@ -161,6 +165,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                 excuseReleasedMaps(memberId);
             }
             for (GroupChecks checks : listChecks(shard)) {
+                excusePendingRelease(checks, memberId, checks.consensus.collectReplicas(), false);
                 checks.consensus.saveImage(memberId, sequence);
                 checks.consensus.dropVoter(memberId);
             }
@@ -179,6 +184,17 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         checks.consensus.checkDurableRecord(memberId, record);
         if (isExcused != null) {
             checks.discards.recordDestruction(replicasBefore, checks.consensus.listReplicas(), isExcused);
+        }
+    }
+
+    private static void excusePendingRelease(
+            GroupChecks checks, int memberId, Map<Integer, VoterImage> replicas, boolean isProcessStopped) {
+        VoterImage released = replicas.get(memberId);
+        if (released != null) {
+            checks.discards.recordDestruction(
+                    replicas.values(),
+                    Maps.filterKeys(replicas, id -> id != memberId).values(),
+                    checks.pendingDiscards.recordRelease(memberId, released.commitPosition, isProcessStopped));
         }
     }
 
@@ -302,6 +318,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             // Nodes save no replica of the system group. They compare their shard maps instead.
             recordDestruction(memberId, Maps.filterKeys(replicasBefore, ShardRecords::isSystemGroup));
         }
+        replicasBefore.forEach(
+                (groupId, replicas) -> excusePendingRelease(getChecks(groupId), memberId, replicas, true));
         savedCopies.removeCopies(memberId);
         if (cause == WipeCause.DELETION) {
             replicasBefore.forEach((groupId, replicas) -> getChecks(groupId)
@@ -451,9 +469,25 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             }
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {
-            for (ListedHeader listed :
-                    message.getMembership().getCopyReply().getHeaderPage().getHeadersList()) {
+            Handshake handshake = message.getHandshake();
+            CopyRequest request = handshake.hasHeaderRequest() ? handshake.getHeaderRequest() : message.getMembership().getCopyRequest();
+            if (request.hasGetHeaders()) {
+                comparedIdsByRequestId.put(request.getRequestId(), request.getGetHeaders().getGroupIdsList());
+            }
+            recordHeaders(receiverId, handshake.hasHeaderReply() ? handshake.getHeaderReply() : message.getMembership().getCopyReply());
+        }
+    }
+
+    private void recordHeaders(int receiverId, CopyReply reply) {
+        List<ListedHeader> headers = reply.getHeaderPage().getHeadersList();
+        for (int index = 0; index < headers.size(); index++) {
+            ListedHeader listed = headers.get(index);
+            // A reply to `get_headers` names no groups.
+            List<String> groupIds = comparedIdsByRequestId.getOrDefault(reply.getRequestId(), List.of());
+            if (!listed.getGroupId().isEmpty()) {
                 getChecks(listed.getGroupId()).pendingDiscards.recordListedHeader(receiverId, listed.getHeader());
+            } else if (index < groupIds.size()) {
+                getChecks(groupIds.get(index)).pendingDiscards.recordComparedHeader(receiverId, listed.getHeader());
             }
         }
     }

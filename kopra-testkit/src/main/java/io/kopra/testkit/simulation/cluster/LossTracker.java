@@ -32,6 +32,9 @@ final class LossTracker {
     /** The shards for which a recovery has been requested, and is in no map yet. */
     private final Set<Integer> requestedRecoveries = new HashSet<>();
 
+    /** By shard, the records that it has had in recoveries, without their epochs. */
+    private final SetMultimap<Integer, Shard> recoveryRecords = HashMultimap.create();
+
     private final Set<Integer> shardsWithPermittedLoss = new HashSet<>();
     /** The members that have set their data aside by their own decision. */
     private final Set<Integer> setAsideIds = new HashSet<>();
@@ -124,11 +127,10 @@ final class LossTracker {
     /** Called when {@code next} has replaced {@code previous} as the latest map. */
     void recordLatestMap(ShardMap previous, ShardMap next) {
         for (int shard = 0; shard < next.getShardsCount(); shard++) {
-            if (!isRecovering(next.getShards(shard))
-                    || previous.getShards(shard).getIsRecovering()) {
-                continue;
-            }
-            if (isReturningRecovery(next, shard)) {
+            // A lost map may return with its unfinished recovery, and with that one's reset token.
+            boolean isNewRecord = isRecovering(next.getShards(shard))
+                    && recoveryRecords.put(shard, next.getShards(shard).toBuilder().clearEpoch().build());
+            if (!isNewRecord || previous.getShards(shard).getIsRecovering()) {
                 continue;
             }
             if (requestedRecoveries.remove(shard)) {
@@ -139,14 +141,6 @@ final class LossTracker {
                 cluster.getObserver().onResetRequested(shard);
             }
         }
-    }
-
-    /** Returns whether {@code next} has the record of an unfinished recovery from a lost map, and thus that one's reset token. */
-    private boolean isReturningRecovery(ShardMap next, int shard) {
-        Shard record = next.getShards(shard).toBuilder().clearEpoch().build();
-        return cluster.getMembership().listMaps().stream()
-                .anyMatch(earlier -> earlier.getVersion() < next.getVersion()
-                        && earlier.getShards(shard).toBuilder().clearEpoch().build().equals(record));
     }
 
     /** A survivor handles the frames of the lost members until it adopts the recovery or the eviction, and may drop rows because of them. */

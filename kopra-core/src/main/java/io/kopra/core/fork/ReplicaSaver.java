@@ -272,7 +272,7 @@ public final class ReplicaSaver {
     }
 
     /** Saves what the replica holds after {@code rowsPosition}, from whose rows its group has gone on. */
-    public void saveGivenUpWrites(Replica replica, long rowsPosition) {
+    void saveGivenUpWrites(Replica replica, long rowsPosition) {
         long firstPosition = Math.max(rowsPosition, replica.getStablePosition()) + 1;
         if ((replica.hasRows() && replica.getCommitPosition() > rowsPosition)
                 || firstPosition < replica.getFirstHeapPosition()) {

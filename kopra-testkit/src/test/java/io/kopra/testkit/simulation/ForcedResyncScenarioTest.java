@@ -178,7 +178,7 @@ class ForcedResyncScenarioTest {
         restartWitness.run();
 
         losses.repairAndAuditCluster();
-        assertThat(forked.listReportedCopies()).extracting(SavedCopy::getCause).contains(SavedCopy.Cause.LOST_ROWS);
+        assertThat(forked.listReportedCopies()).extracting(SavedCopy::getCause).contains(SavedCopy.Cause.FORK);
     }
 
     /** Seed 91003656. A map has given up the skipped a1, whose backfill needs the forced node. The skipped a2 has returned. */

@@ -415,29 +415,42 @@ final class CopyPage {
         });
     }
 
-    /** Compares one group at a time, since a replica may first have to be saved and reset. */
+    /** Compares one group at a time, since a replica may first have to be saved. */
     private void compareGroups(ArrayDeque<Group> pendingGroups, Runnable onCompared) {
         while (!isReleased && !pendingGroups.isEmpty()) {
             Group group = pendingGroups.remove();
-            GroupHeader winner = findReplacingHeader(group);
-            if (winner != null) {
+            Runnable discarder = tryCompareGroup(group);
+            if (discarder != null) {
                 saver.saveReleasedReplica(group.getReplica(), isSaved -> {
                     if (!isSaved) {
                         pendingGroups.add(group);
                     } else if (!isReleased) {
-                        resetLog(group.getReplica(), winner);
-                        compareGroup(group);
+                        discarder.run();
                     }
                     long delayNanos = isSaved ? 0 : runtime.intervals().getTickNanos();
                     runtime.timers().scheduleAfter(delayNanos, () -> compareGroups(pendingGroups, onCompared));
                 });
                 return;
             }
-            compareGroup(group);
         }
         if (!isReleased) {
             onCompared.run();
         }
+    }
+
+    /** Returns null, or the action that discards the replica's commits and ends the comparison once they are saved. */
+    private @Nullable Runnable tryCompareGroup(Group group) {
+        GroupHeader winner = findReplacingHeader(group);
+        if (winner != null) {
+            return () -> {
+                resetLog(group.getReplica(), winner);
+                compareGroup(group);
+            };
+        }
+        compareGroup(group);
+        return hasAllGroups && retainsLastEntries(group) && !runtime.isDiskFull()
+                ? () -> skipToStablePosition(group)
+                : null;
     }
 
     /**
@@ -752,7 +765,7 @@ final class CopyPage {
                 && group.findRows(group.getStablePosition()) == NO_SOURCE;
     }
 
-    /** Returns whether a resync must skip past committed entries that this replica retains, and that no source has as rows. */
+    /** Returns whether a resync must skip past committed entries that this witness retains, and that no source has as rows. */
     private boolean retainsLastEntries(Group group) {
         Replica replica = group.getReplica();
         return isResync
@@ -761,19 +774,17 @@ final class CopyPage {
                 && replica.getStablePosition() < replica.getCommitPosition()
                 && replica.getCommitPosition() < group.getStablePosition()
                 && group.findRows(replica.getCommitPosition()) == NO_SOURCE
+                && !mustHoldRows(group)
                 && !ShardRecords.isSystemGroup(replica.getGroupId());
     }
 
-    /** Called before a pulled {@code record} is logged. The skip to a recovered state saves those entries itself. */
-    void saveBeforeSkip(GroupRecord record) {
-        Group group = Objects.requireNonNull(groups.get(record.getGroupId()));
-        Replica replica = group.getReplica();
-        if (record.hasSkip()
-                && retainsLastEntries(group)
-                && runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)
-                && !HistoryPoints.hasLaterRecovery(record.getSkip().getState(), replica.getState())) {
-            saver.saveGivenUpWrites(replica, group.getLatestRowsPosition());
-        }
+    /** Takes the skip now, so that a repeated listing makes no second copy. */
+    private void skipToStablePosition(Group group) {
+        GroupHeader header = group.headers[group.findSource(listed -> listed.getStablePosition() == group.getStablePosition())];
+        Skip.Builder skip = Skip.newBuilder().setPosition(header.getStablePosition()).setState(header.getState());
+        replicaLog.logRecord(
+                group.getReplica(),
+                GroupRecord.newBuilder().setPromisedBallot(ReplicaCodec.getPromisedBallot(header)).setSkip(skip));
     }
 
     /** Copies the higher logs that have no entry to pull, and returns the source of the next other one, or {@link #NO_SOURCE}. */

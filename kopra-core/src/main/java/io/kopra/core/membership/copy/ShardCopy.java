@@ -371,7 +371,6 @@ final class ShardCopy {
 
         @Override
         public void applyChunk(CopyChunk chunk, TransferChunk records) {
-            records.records().forEach(pulledPage::saveBeforeSkip);
             context.replicaLog().logTransfer(records, pulledPage::getReplica);
             for (GroupRecord record : records.records()) {
                 String groupId = record.getGroupId();

@@ -99,22 +99,43 @@ Any change of the protocol redraws a seed, so `FailingSeedScenarioTest` has thei
 
 ## Failing seeds of the default mix
 
-A second reader traced these. They are from about 4,000 seeds from 81000000 on 88fea6c2, and 20,000 from 82000000 (13 failures) on efa7d4f5. No product code was changed for them.
+These are from about 4,000 seeds from 81000000 on 88fea6c2, and 20,000 from 82000000 on efa7d4f5. Seeds from 91000000 on had a loss in each run, on later commits.
+Any change of the protocol redraws the seeds. Each was traced on its own build, and passed there with the fix, unless its row names a script.
 
-| Seed | Violation | Wrong | Cause | State |
-|---|---|---|---|---|
-| 81004159, 82000963 | `false data loss` | Checker | Restored full sites lack a group, and only a joining witness has its stable position. The report is true, but the check ignored joiners | Fixed; both seeds pass. `ExemptLossScenarioTest.forcedStartReportsTheLostRowsThatOnlyAJoinerProves` |
-| 82001311 | `convergence` | Product | `Resync.listsJoiners` depends on `needs_reset_token`, which the token's commit clears even if the resync is unfinished. After a restart the forced voters omit the joiner, which becomes a voter with a state of the lost history. In the script, reads at two sites then fail with `UNAVAILABLE` until a write | Open, `restarted_forced_start_omits_joiner`, with a test. A fix needs a flag that lasts until the resync ends |
-| 82003977 | `reset token` | Product | Only its proposer publishes a map. `declare-rollback` committed, its proposer had an unknown outcome, and no node adopted the map until the next change, 11 s later | Open, `committed_map_stays_unpublished`, with a test. The command has reported an error, and a late reset is safe |
-| 82007707 | `membership convergence` | Product | `CopyPage` computes `isLost` before `ignoreOtherHistories`. A forced node needs a group's rows, and the only source with rows has a conflicting history. The group is neither lost nor copied, so the node lists it forever and stays `starting` | Open, `forced_start_relists_forked_group`, without a test |
-| 82005958 | `membership convergence` | Product | At cluster version 1, two disks contradict each other and the third voter is empty. Matched by its statuses, not traced | Open, `contradicting_disks_wait_before_finalize` |
-| 82005335 | `commit rule` | Checker | `GrantTracker` kept grants of 7.2 s to a joiner's incarnation 2. A total rollback at 9.4 s made that number recur, with an earlier clock, so they counted at 18.3 s. The grants of the running process had expired | Still fails. Adding joiners to `rolledBackIncarnations` did not help |
-| 82008557 | `unsaved commit` | Checker | All three full sites were wiped while one witness retained position 1. It made its trim durable 0.2 s later, for a stable position from before the wipe. The check excuses only what a fault destroys at once | Still fails |
-| 82003250 | `unsaved commit` | Probably the checker | After two rollbacks, `recover` empties the system group while its executor, a former voter, has older rows of it. Nodes save no replica of that group, and the executor has the later map. Which disk last had position 1 was not confirmed | Still fails |
-| 82013955 | `lost commit` | Product | Two forced full sites recover one group at once. c1 skips to position 3 and pulls b1's old rows for it; b1 lists that position and installs the same rows at 4. With the check bypassed, b1 serves position 4 and c1 position 3. Both have the rows of position 1; whether they converge was not established | Open, `forced_voters_recover_at_two_positions`, without a test: one script did not reach the race |
-| 82016422 | `unsaved commit` | Undecided | A learner has the last rows of a history that a total rollback has ended. 0.1 s later it drops them for a skip to position 17 of that same history, and saves no copy. The skip predates the rollback, so the learner may be unable to know | Still fails; a lead for `learner_discards_last_copy` |
-| 82015510, 82017240 | `node failure` | Checker | `ShardEpochs.getSite` throws `NullPointerException` for a member id whose site it lacks. In the first, a new member's first group record follows a `select-map`. Why the site is missing was not traced | Still fail |
-| 82016715 | `lost commit` | Undecided | After two restores of all ten disks, a rollback of three of the group's five voters, and forced starts of all, the voters have two histories. The three reset to the position 17 of an unrestored voter, while the check requires another history through position 8. Whether they saved theirs was not checked | Still fails |
+| Seeds | Bug of the product |
+|---|---|
+| 82016715 | [forced_majority_commits_on_lower_side](bugs/forced_majority_commits_on_lower_side.md) |
+| 82007707 | [forced_start_relists_forked_group](bugs/forced_start_relists_forked_group.md) |
+| 82013955, 91001905, 91001940 | [forced_voters_recover_at_two_positions](bugs/forced_voters_recover_at_two_positions.md). The trace of 91003437 matches it |
+| 82001311 | [restarted_forced_start_omits_joiner](bugs/restarted_forced_start_omits_joiner.md), by its script |
+| 82003977, 5500100 | [committed_map_stays_unpublished](bugs/committed_map_stays_unpublished.md), by its script |
+| 82005958 | [contradicting_disks_wait_before_finalize](bugs/contradicting_disks_wait_before_finalize.md) |
+| 91000251, 93001171 | [resync_discards_last_entries](bugs/resync_discards_last_entries.md) |
+| 91001722 | [learner_resets_without_save](bugs/learner_resets_without_save.md) |
+| 52181 | [recovery_joiners_wait_for_each_other](bugs/recovery_joiners_wait_for_each_other.md), by its script |
+| 92001501 | [recovery_executor_removes_itself](bugs/recovery_executor_removes_itself.md) |
+| 91003656 | [forced_node_blocks_backfill](bugs/forced_node_blocks_backfill.md), by its script |
+
+| Seeds | Error of the checks | Rule now |
+|---|---|---|
+| 82016422, 82008557, 91000426, 92000108, 93002290 | A node discarded its copy just after a fault, on a holder's word from before it. No node can tell that run from one in which the discard came first, and that one passes | `PendingDiscards` excuses a trim, a drop or a release that the same process could have decided before the fault, for only the entries in the destroyed rows |
+| 82003250 | A former voter deleted the last rows of the system group. The exemption for members that are no sources had used a rolled-back map | Its release excuses that group's entries from before the last loss |
+| 91002153 | A skipped member's entry replaced an announced one in the system group, whose map all members had saved | Permitted after a forced start, if the next map descends from the replaced one |
+| 82005335 | Grants to a joiner's erased incarnation counted for its repetition | Grants end when their holder's disk loses batches |
+| 82015510, 82017240 | `select-map` made an empty node sync its first batch, so the checks followed its disk as member 0 | A disk is followed from its first batch with a member id |
+| 81004159, 82000963, 91002122 | A true report of lost rows rested on a joiner, or came from a former voter | Both count |
+| 92000149 | A lost map had ended an intact node's votes in a shard, and the surviving one named it as a voter | It may be rebuilt. That excuses no loss |
+| 92000508 | `recover` met a later map than its node had at first, and reset one more shard | That shard may have a new token |
+| 93002683 | A lost map returned with its unfinished recovery | That requires no second token |
+| 93002410 | An eviction went unnoticed, because a lost map had a higher version | A new epoch counts too |
+
+The last four rules and the one for former voters have no test of their own.
+
+These still fail:
+
+| Seed | Build | Violation | Cause |
+|---|---|---|---|
+| 93000049, with a loss | b455ebec | `progress` | A joiner brought a group's stable position from a history that a majority had lost, probably in a listing from before their rollback. The restored voters never met it in their start-up checks. The group has no rows at that position, and needs `recover` |
 
 ## Wrong guesses
 

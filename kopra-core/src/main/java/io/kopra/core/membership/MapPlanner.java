@@ -153,7 +153,10 @@ final class MapPlanner {
 
     private void vacateAbandonedMembers() {
         for (Member member : editor.listMembers()) {
-            if (member.getIsAbandoned() && canRebuildWithout(Set.of(member.getMemberId()))) {
+            // No other member can change the map until the executor of a recovery has handed it over.
+            if (member.getIsAbandoned()
+                    && member.getMemberId() != shardMap.getRecoveryMemberId()
+                    && canRebuildWithout(Set.of(member.getMemberId()))) {
                 OperatorChanges.vacateMembers(editor, Set.of(member.getMemberId()));
             }
         }

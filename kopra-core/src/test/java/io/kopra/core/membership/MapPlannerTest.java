@@ -108,6 +108,21 @@ class MapPlannerTest {
         assertThat(shardMap.getMembersList()).map(Member::getNodeName).contains("b0+1");
     }
 
+    /** Seed 92001501. */
+    @Test
+    void keepsAnAbandonedMemberWhileItExecutesARecovery() {
+        List<Member> forcedMembers = createMapWithTwoForcedMembers();
+        Member executor = getMember("b0");
+        MapEditor editor = new MapEditor(shardMap);
+        editor.abandonMember(executor, forcedMembers.getFirst());
+        editor.setRecoveryMemberId(executor.getMemberId());
+        shardMap = editor.buildMap();
+
+        planOnce(Map.of());
+
+        assertThat(shardMap.getMembersList()).extracting(Member::getMemberId).contains(executor.getMemberId());
+    }
+
     @Test
     void abandonsNoTwoMembersThatAreSourcesOfEachOthersShards() {
         List<Member> forcedMembers = createMapWithTwoForcedMembers();

@@ -1,7 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.api.proto.SavedCopy;
-import io.kopra.core.model.ShardRecords;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -12,6 +10,8 @@ import static io.kopra.testkit.simulation.ScriptedCluster.LEASE_NANOS;
 import static io.kopra.testkit.simulation.ScriptedCluster.ROUND_TRIP_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.api.proto.SavedCopy;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.WalBatch;
@@ -174,7 +174,9 @@ class ForcedResyncScenarioTest {
         losses.rebootMachines(List.of(script.getMachine(D)));
         script.runFor(5 * LEASE_NANOS);
 
-        script.cluster.getMachines(List.of(A, B, C)).forEach(machine -> machine.getData().wipeDisks().run());
+        script.cluster
+                .getMachines(List.of(A, B, C))
+                .forEach(machine -> machine.getData().wipeDisks().run());
         restartWitness.run();
 
         losses.repairAndAuditCluster();
@@ -186,14 +188,18 @@ class ForcedResyncScenarioTest {
     void forcedStartIsWithdrawnIfABackfillNeedsItsNodeAndTheSkippedMembersReturn() {
         LossScript losses = LossScript.startCluster(2, 2, 1);
         ScriptedCluster script = losses.script();
-        ScriptedCluster.listGroupIds(6).forEach(groupId -> new ForkedCluster(script).commitPlacement(groupId, A, List.of(A, C)));
+        ScriptedCluster.listGroupIds(6)
+                .forEach(groupId -> new ForkedCluster(script).commitPlacement(groupId, A, List.of(A, C)));
         script.runFor(LEASE_NANOS);
-        List<Runnable> restarts = script.cluster.getMachines(List.of(A)).stream().map(Machine::killProcess).toList();
+        List<Runnable> restarts = script.cluster.getMachines(List.of(A)).stream()
+                .map(Machine::killProcess)
+                .toList();
         rebootAndForce(losses, C);
         script.runFor(LEASE_NANOS);
 
         restarts.getLast().run();
-        script.runUntil(() -> ShardRecords.isEvicted(script.cluster.getMembership().getLatestMap(), 1));
+        script.runUntil(
+                () -> ShardRecords.isEvicted(script.cluster.getMembership().getLatestMap(), 1));
         restarts.getFirst().run();
 
         losses.repairAndAuditCluster();

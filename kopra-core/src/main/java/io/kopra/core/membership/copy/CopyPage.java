@@ -780,11 +780,15 @@ final class CopyPage {
 
     /** Takes the skip now, so that a repeated listing makes no second copy. */
     private void skipToStablePosition(Group group) {
-        GroupHeader header = group.headers[group.findSource(listed -> listed.getStablePosition() == group.getStablePosition())];
-        Skip.Builder skip = Skip.newBuilder().setPosition(header.getStablePosition()).setState(header.getState());
+        GroupHeader header =
+                group.headers[group.findSource(listed -> listed.getStablePosition() == group.getStablePosition())];
+        Skip.Builder skip =
+                Skip.newBuilder().setPosition(header.getStablePosition()).setState(header.getState());
         replicaLog.logRecord(
                 group.getReplica(),
-                GroupRecord.newBuilder().setPromisedBallot(ReplicaCodec.getPromisedBallot(header)).setSkip(skip));
+                GroupRecord.newBuilder()
+                        .setPromisedBallot(ReplicaCodec.getPromisedBallot(header))
+                        .setSkip(skip));
     }
 
     /** Copies the higher logs that have no entry to pull, and returns the source of the next other one, or {@link #NO_SOURCE}. */

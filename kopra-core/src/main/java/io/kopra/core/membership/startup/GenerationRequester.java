@@ -118,8 +118,7 @@ public final class GenerationRequester {
                         "The forced start is withdrawn: members %s are empty, so no majority can give up members %s"
                                 .formatted(emptyIds, skippedIds));
             }
-            if (skippedIds.stream().allMatch(this::hasReturned)
-                    && lacksIntactMajorityWithout(List.of(ownId))) {
+            if (skippedIds.stream().allMatch(this::hasReturned) && lacksIntactMajorityWithout(List.of(ownId))) {
                 throw new RestartException(
                         "The forced start is withdrawn: members %s have returned, and no map can give up this member during a backfill"
                                 .formatted(skippedIds));

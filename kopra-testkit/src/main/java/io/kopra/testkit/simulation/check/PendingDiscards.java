@@ -45,9 +45,7 @@ final class PendingDiscards {
     }
 
     void recordListedHeader(int receiverId, GroupHeader header) {
-        raiseLimits(
-                receiverId,
-                new Limits(header.getStablePosition(), getRowsPosition(header), 0));
+        raiseLimits(receiverId, new Limits(header.getStablePosition(), getRowsPosition(header), 0));
     }
 
     void recordComparedHeader(int receiverId, GroupHeader header) {
@@ -65,7 +63,7 @@ final class PendingDiscards {
                 (left, right) -> new Limits(
                         Math.max(left.stablePosition, right.stablePosition),
                         Math.max(left.rowsPosition, right.rowsPosition),
- Math.max(left.comparedPosition, right.comparedPosition)));
+                        Math.max(left.comparedPosition, right.comparedPosition)));
     }
 
     void recordStop(int memberId) {
@@ -109,9 +107,11 @@ final class PendingDiscards {
 
     /** Like {@link #recordDiscard}, for the release of the member's whole replica, with its shard or with its disk. */
     Predicate<HistoryNode> recordRelease(int memberId, long commitPosition, boolean isProcessStopped) {
-        List<Permit> matchingPermits = (isProcessStopped ? stoppedPermits : permits).stream()
-                .filter(permit -> permit.memberId == memberId && commitPosition <= permit.limits.comparedPosition)
-                .toList();
+        List<Permit> matchingPermits = (isProcessStopped ? stoppedPermits : permits)
+                .stream()
+                        .filter(permit ->
+                                permit.memberId == memberId && commitPosition <= permit.limits.comparedPosition)
+                        .toList();
         matchingPermits.forEach(permit -> permit.survivingRows.remove(memberId));
         return node -> matchingPermits.stream().anyMatch(permit -> permit.coversNode(node));
     }

@@ -1,8 +1,5 @@
 package io.kopra.testkit.simulation.check;
 
-import io.kopra.core.proto.CopyReply;
-import io.kopra.core.proto.CopyRequest;
-import io.kopra.core.proto.Handshake;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Maps;
@@ -19,8 +16,11 @@ import io.kopra.client.CommitOutcome;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.StoredMessages;
 import io.kopra.core.proto.Call;
+import io.kopra.core.proto.CopyReply;
+import io.kopra.core.proto.CopyRequest;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.Handshake;
 import io.kopra.core.proto.ListedHeader;
 import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.Placement;
@@ -470,11 +470,18 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {
             Handshake handshake = message.getHandshake();
-            CopyRequest request = handshake.hasHeaderRequest() ? handshake.getHeaderRequest() : message.getMembership().getCopyRequest();
+            CopyRequest request = handshake.hasHeaderRequest()
+                    ? handshake.getHeaderRequest()
+                    : message.getMembership().getCopyRequest();
             if (request.hasGetHeaders()) {
-                comparedIdsByRequestId.put(request.getRequestId(), request.getGetHeaders().getGroupIdsList());
+                comparedIdsByRequestId.put(
+                        request.getRequestId(), request.getGetHeaders().getGroupIdsList());
             }
-            recordHeaders(receiverId, handshake.hasHeaderReply() ? handshake.getHeaderReply() : message.getMembership().getCopyReply());
+            recordHeaders(
+                    receiverId,
+                    handshake.hasHeaderReply()
+                            ? handshake.getHeaderReply()
+                            : message.getMembership().getCopyReply());
         }
     }
 

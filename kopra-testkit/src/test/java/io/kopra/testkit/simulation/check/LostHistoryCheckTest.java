@@ -362,8 +362,19 @@ class LostHistoryCheckTest {
     @CsvSource({"BEFORE_FAULT, true", "BEFORE_RESTART, false", "AFTER_FAULT, false"})
     void excusesASetAsideDiskOnlyIfItsProcessComparedItBeforeTheFault(Delivery delivery, boolean isExcused) {
         Frame.Builder comparison = createListing(1, false).toBuilder();
-        comparison.getNodeMessagesBuilder(0).getMembershipBuilder().getCopyReplyBuilder().getHeaderPageBuilder().getHeadersBuilder(0).clearGroupId();
-        comparison.addNodeMessagesBuilder(0).getHandshakeBuilder().getHeaderRequestBuilder().getGetHeadersBuilder().addGroupIds(GROUP_ID);
+        comparison
+                .getNodeMessagesBuilder(0)
+                .getMembershipBuilder()
+                .getCopyReplyBuilder()
+                .getHeaderPageBuilder()
+                .getHeadersBuilder(0)
+                .clearGroupId();
+        comparison
+                .addNodeMessagesBuilder(0)
+                .getHandshakeBuilder()
+                .getHeaderRequestBuilder()
+                .getGetHeadersBuilder()
+                .addGroupIds(GROUP_ID);
 
         destroyRowsAround(delivery, 2, comparison.build(), () -> checker.onDisksWiped(getMachine(1), WipeCause.FAULT));
         checker.onProcessStopped(getMachine(2));

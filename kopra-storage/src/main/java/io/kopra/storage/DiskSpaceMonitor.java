@@ -42,6 +42,18 @@ final class DiskSpaceMonitor {
         return new DiskReserve(compactionBytes + reserveBytes / 2, compactionBytes + getThresholdBytes());
     }
 
+    /**
+     * Returns how much the index may grow by flushes before it is compacted. By itself it grows to three times its compacted size,
+     * and each byte also takes one for the compaction. There is no limit while three quarters of the reserve are free, since a forced
+     * compaction delays checkpoints, or if that compaction could take the space of deletes.
+     */
+    long computeMaxIndexGrowthBytes() {
+        long currentFreeBytes = freeBytes;
+        return currentFreeBytes < reserveBytes / 4 * 3 && currentFreeBytes > getDeleteMarginBytes()
+                ? reserveBytes / 8
+                : Long.MAX_VALUE;
+    }
+
     boolean isDiskFull() {
         return isDiskFull;
     }

@@ -1,9 +1,11 @@
 package io.kopra.storage;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.kopra.core.environment.Storage;
 import io.kopra.core.environment.StorageBatch;
 import io.kopra.core.environment.StoreSnapshot;
 import io.kopra.storage.groupstore.GroupStore;
+import io.kopra.storage.groupstore.IndexStore;
 import io.kopra.storage.groupstore.StoreStatistics;
 import java.io.Closeable;
 import java.io.IOException;
@@ -154,6 +156,9 @@ public final class DiskStorage implements Storage, Closeable {
             pipeline.setMaintenanceAction(() -> {
                 pageCapacityBytes = diskSpace.getFreeBytes() + store.groups().getFileBytes();
                 store.groups().setDiskReserve(diskSpace.getDiskReserve());
+                store.index().setMaxUncompactedBytes(diskSpace.computeMaxIndexGrowthBytes());
+                // Not in the checkpoint thread: the index may be compacted several times during one of its calls.
+                store.index().closeIdleIterators();
                 if (stallDetector.isInLongStep()) {
                     indexWrites.measureTables();
                 }
@@ -188,7 +193,6 @@ public final class DiskStorage implements Storage, Closeable {
             pollCount.incrementAndGet();
             directory.checkNames();
             store.groups().runMaintenance(isDiskFull(), () -> LockSupport.parkNanos(CHECKPOINT_PAUSE.toNanos()));
-            store.index().closeIdleIterators();
             ballast.restoreIfPossible(diskSpace.getFreeBytes());
             store.groups().awaitMaintenance(CHECKPOINT_POLL_INTERVAL);
         }
@@ -272,6 +276,11 @@ public final class DiskStorage implements Storage, Closeable {
                         pollCount.get(),
                         store.groups().getCheckpointStepCount() + indexWrites.getChangeCount()),
                 nowNanos);
+    }
+
+    @VisibleForTesting
+    IndexStore getIndex() {
+        return store.index();
     }
 
     /** Any thread may call this, also during and after {@link #close}. */

@@ -20,4 +20,16 @@ class DiskSpaceMonitorTest {
         }
         assertThat(states).containsExactly(false, true, true, false, false);
     }
+
+    @Test
+    void limitsIndexGrowthWithinTheReserveIfACompactionFits() throws IOException {
+        Iterator<Long> freeBytes = List.of(600L, 599L, 101L, 100L).iterator();
+        DiskSpaceMonitor monitor = new DiskSpaceMonitor(freeBytes::next, 800);
+        List<Long> limits = new ArrayList<>();
+        while (freeBytes.hasNext()) {
+            monitor.refreshState();
+            limits.add(monitor.computeMaxIndexGrowthBytes());
+        }
+        assertThat(limits).containsExactly(Long.MAX_VALUE, 100L, 100L, Long.MAX_VALUE);
+    }
 }

@@ -14,12 +14,19 @@ import io.kopra.core.environment.StoreWrite;
 import io.kopra.core.environment.Table;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.junit.KnownBug;
+import io.kopra.storage.groupstore.IndexStore;
+import io.kopra.storage.groupstore.IndexTable;
+import io.kopra.storage.groupstore.KeyRange;
+import io.kopra.storage.groupstore.StoreProgress;
 import io.kopra.storage.wal.WalSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -130,6 +137,57 @@ class DiskStorageTest {
         openStorage();
         assertThat(lastSequence).isZero();
         assertThat(readRow(1)).isNull();
+    }
+
+    @Test
+    void deletesCompactedIndexFilesWhileTheCheckpointThreadIsBusy() throws Exception {
+        CountDownLatch checkpointBlocked = new CountDownLatch(1);
+        CompletableFuture<Void> checkpointResumed = new CompletableFuture<>();
+        storage.close();
+        openStorage(new StorageEnvironment() {
+            @Override
+            public InstantSource getClock() {
+                return () -> {
+                    if (Thread.currentThread().getName().equals("kopra-checkpoint")) {
+                        checkpointBlocked.countDown();
+                        checkpointResumed.join();
+                    }
+                    return Instant.now();
+                };
+            }
+        });
+        try {
+            checkpointBlocked.await();
+            flushIndexBatch();
+            List<String> scannedFileNames = listIndexFileNames();
+            try (IndexStore.View view = storage.getIndex().openView()) {
+                view.scanRange(
+                        IndexTable.METADATA, new KeyRange(new byte[] {0}, new byte[] {2}), false, (_, _) -> true);
+            }
+
+            assertThat(scannedFileNames).isNotEmpty();
+            while (!Collections.disjoint(listIndexFileNames(), scannedFileNames)) {
+                // A few more files start a compaction of the scanned ones.
+                flushIndexBatch();
+                Thread.sleep(50);
+            }
+        } finally {
+            checkpointResumed.complete(null);
+        }
+    }
+
+    private void flushIndexBatch() throws IOException {
+        try (IndexStore.Batch batch = storage.getIndex().startBatch()) {
+            batch.writeValue(IndexTable.METADATA, new byte[] {1}, new byte[] {1});
+            batch.commitBatch(StoreProgress.EMPTY);
+        }
+        assertThat(storage.getIndex().flushBatches()).isTrue();
+    }
+
+    private List<String> listIndexFileNames() throws IOException {
+        return DurableFiles.listNames(directory.createStoreDirectory()).stream()
+                .filter(name -> name.endsWith(".sst"))
+                .toList();
     }
 
     @Test
@@ -310,7 +368,11 @@ class DiskStorageTest {
     }
 
     private void openStorage() throws IOException {
-        storage = DiskStorage.open(directory, settings, Runnable::run, fatalError::complete);
+        openStorage(StorageEnvironment.SYSTEM);
+    }
+
+    private void openStorage(StorageEnvironment environment) throws IOException {
+        storage = DiskStorage.open(directory, settings, environment, Runnable::run, fatalError::complete);
         lastSequence = storage.replayWal((sequence, records) -> {
             replayedSequences.add(sequence);
             return TestBatches.replayBatch(sequence, records);

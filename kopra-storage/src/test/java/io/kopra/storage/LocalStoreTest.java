@@ -50,6 +50,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
@@ -365,6 +367,34 @@ class LocalStoreTest {
                     assertThat(snapshot.getRow(groupKey, TestBatches.createKey(rowIndex), ReadMode.BLOCKING))
                             .isEqualTo(TestBatches.createValue(rowIndex, 1_000));
                 }
+            }
+        }
+    }
+
+    /** Each checkpoint replaces a third of the keys. RocksDB alone would keep at least four, or ten, such files. */
+    @ParameterizedTest
+    @EnumSource(names = {"HEADERS", "METADATA"})
+    void checkpointsKeepTheIndexWithinItsGrowthLimit(Table table) throws IOException {
+        int keyCount = 900;
+        int valueBytes = 1_000;
+        long compactedBytes = (long) keyCount * valueBytes * 11 / 10;
+        long maxGrowthBytes = compactedBytes / 2;
+        try (LocalStore store = openStore()) {
+            store.index().setMaxUncompactedBytes(maxGrowthBytes);
+            for (int round = 0; round < 9; round++) {
+                List<StoreWrite> puts = new ArrayList<>();
+                for (int keyIndex = round % 3; keyIndex < keyCount; keyIndex += 3) {
+                    puts.add(new StoreWrite.Put(
+                            table,
+                            StoreKeys.createGroupKey(1, "group-" + keyIndex),
+                            TestBatches.createValue(round * keyCount + keyIndex, valueBytes)));
+                }
+                store.groups().applyWrites(puts, new StoreProgress(round + 1, round + 1));
+                store.groups().writeCheckpoint();
+
+                assertThat(store.index().measureLiveBytes())
+                        .as("the size of the index after round=%d", round)
+                        .isLessThan(compactedBytes + maxGrowthBytes);
             }
         }
     }

@@ -209,6 +209,14 @@ final class Checkpointer {
         generations.reclaimMemory(spaceBudget::computeSpareBytes);
         segments.deleteDeadSegments(
                 segment -> segment.endCheckpoint > durableNumber || generations.isReadable(segment));
+        if (durableNumber == number) {
+            try {
+                // No checkpoint takes space meanwhile, and the views of earlier ones no longer keep replaced values.
+                resources.index().compactExcessBatches();
+            } catch (DiskFullException e) {
+                // The next call compacts again.
+            }
+        }
     }
 
     /** Returns as many victims as have keys that fit the memory of half a memtable. */

@@ -42,6 +42,9 @@ public interface IndexStore extends AutoCloseable {
     /** Blocks until the committed batches are durable, and returns false if the store is too busy to do that now. */
     boolean flushBatches() throws IOException;
 
+    /** Blocks while it compacts flushed batches, if they take more disk space than the store may use now. */
+    default void compactExcessBatches() throws IOException {}
+
     /** Returns the progress of the last committed batch, or {@link StoreProgress#EMPTY}. */
     StoreProgress readProgress() throws IOException;
 

@@ -1,5 +1,6 @@
 package io.kopra.storage.rocks;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.kopra.core.environment.StoreSnapshot.RowVisitor;
 import io.kopra.core.model.InvariantViolationError;
@@ -17,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +52,7 @@ public final class RocksIndex implements IndexStore {
     private final ReadGate gate = new ReadGate();
 
     private @Nullable ColumnFamilyHandle formerRows;
+    private volatile long maxUncompactedBytes = Long.MAX_VALUE;
 
     private RocksIndex(
             RocksDB database,
@@ -132,6 +135,24 @@ public final class RocksIndex implements IndexStore {
         }
     }
 
+    /** Sets the size of the files above the last level at which {@link #compactExcessBatches} acts. Any thread may call this. */
+    public void setMaxUncompactedBytes(long value) {
+        maxUncompactedBytes = value;
+    }
+
+    /** Compacts one table at a time, so that only one of them is on the disk twice. */
+    @Override
+    public void compactExcessBatches() throws IOException {
+        for (int count = 0; count < tables.size() && maxUncompactedBytes < Long.MAX_VALUE; count++) {
+            Map<RocksTable, Long> bytesByTable = Maps.toMap(tables.values(), RocksTable::measureUncompactedBytes);
+            if (bytesByTable.values().stream().mapToLong(Long::longValue).sum() <= maxUncompactedBytes) {
+                return;
+            }
+            compactTables(List.of(Collections.max(bytesByTable.entrySet(), Map.Entry.comparingByValue())
+                    .getKey()));
+        }
+    }
+
     @Override
     public StoreProgress readProgress() throws IOException {
         try {
@@ -158,12 +179,17 @@ public final class RocksIndex implements IndexStore {
 
     /** Rewrites the log entries without the deleted ones. No other table of the index holds the content of rows. */
     public void compactUserData() throws IOException {
+        compactTables(
+                List.of(getTable(IndexTable.ENTRIES), getTable(IndexTable.METADATA), getTable(IndexTable.SEGMENTS)));
+    }
+
+    private void compactTables(List<RocksTable> selectedTables) throws IOException {
         try (CompactRangeOptions compaction = new CompactRangeOptions()
                 .setExclusiveManualCompaction(false)
                 .setBottommostLevelCompaction(CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)) {
             errorProbe.checkWritable();
-            for (IndexTable table : List.of(IndexTable.ENTRIES, IndexTable.METADATA, IndexTable.SEGMENTS)) {
-                database.compactRange(getTable(table).getColumnFamily(), null, null, compaction);
+            for (RocksTable table : selectedTables) {
+                database.compactRange(table.getColumnFamily(), null, null, compaction);
             }
         } catch (RocksDBException e) {
             throw RocksFailures.translateFailure(e);

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyMetaData;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -105,6 +106,12 @@ final class RocksTable implements AutoCloseable {
         } finally {
             pool.releaseCursor(cursor);
         }
+    }
+
+    /** Returns the size of the files above the last level, which bounds the growth since the last full compaction. */
+    long measureUncompactedBytes() {
+        ColumnFamilyMetaData metadata = database.getColumnFamilyMetaData(columnFamily);
+        return metadata.size() - metadata.levels().getLast().size();
     }
 
     ColumnFamilyHandle getColumnFamily() {

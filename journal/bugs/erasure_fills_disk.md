@@ -37,9 +37,30 @@ A full disk takes scattered deletes in smaller checkpoints. No format changes.
 **Not covered.** A replay may use the index's share. Cleaning replaces inner pages too, so it may not converge on a store whose groups' leaves are spread evenly over all files; it then moves one file a second
 while space is short. A full voter still logs a mark for each missed group, and takes delete-only entries, without a limit of their own.
 
-In four later runs of the catch-up's script on a busy machine, the lowest free space was 128 to 261 MiB of a reserve of 400, and the script allows 130. The index doubled during the lowest two, which no account limits.
-
 **Tests.** `DiskSpaceTest`. All but its test of `fsync` fail on 0.6.0.
+
+## The index's growth during a catch-up
+
+**Found by** a model that reran the catch-up's script on a busy machine. In six runs the lowest free space was 128 to 261 MiB of a reserve of 400, and the script allows 130. The index doubled during the lowest two.
+
+**Cause.** The account keeps the index's live size free, as if that size were constant. A list of its files by table, taken each second, showed two ways past that.
+
+| What took the space | Fix |
+|---|---|
+| Compacted files. Idle iterators pin them, and were closed only between two calls of the checkpoint thread, which last many seconds on a full disk. The metadata table was on the disk three times, 240 MiB for 84, and the monitor took the old files for a compaction's progress | The maintenance thread closes idle iterators every 250 ms |
+| Replaced values. Universal compaction lets a table grow to three times its size: the headers took 89 MiB for 35. Each such byte also needs one for the compaction, after page files have taken the spare space | With a quarter of the reserve used, each checkpoint compacts one table at a time until the files above the last level are within an eighth of the reserve |
+
+Three runs with both fixes left 214, 225 and 412 MiB, and one with twice the groups left 497. Checkpoints and cleaning may go down to half of the reserve by design. The machine was less busy in the last two runs.
+
+| Rejected, by reasoning | Reason |
+|---|---|
+| Keep the index's recent peak size free | It does not cover the first growth. In the run that left 131 MiB, the page files had little garbage to give back |
+| Keep three times the index's size free | On a full disk with a large index, every checkpoint would be of the smallest size |
+
+**Cost.** Within the reserve, checkpoints wait for these compactions, and so do applies once both memtables are full. With an index of several GB that may take tens of seconds; it was not measured.
+Versions that a pinned position reads survive the compaction, and no limit counts them.
+
+**Tests.** `LocalStoreTest.checkpointsKeepTheIndexWithinItsGrowthLimit` and `DiskStorageTest.deletesCompactedIndexFilesWhileTheCheckpointThreadIsBusy`. Each fails without its fix.
 
 ## Two more limits of the store, found by reading
 

@@ -118,7 +118,7 @@ Any change of the protocol redraws the seeds. Each was traced on its own build, 
 
 | Seeds | Error of the checks | Rule now |
 |---|---|---|
-| 82016422, 82008557, 91000426, 92000108, 93002290 | A node discarded its copy just after a fault, on a holder's word from before it. No node can tell that run from one in which the discard came first, and that one passes | `PendingDiscards` excuses a trim, a drop or a release that the same process could have decided before the fault, for only the entries in the destroyed rows |
+| 82016422, 82008557, 91000426, 92000108, 93002290, 94001350 | A node discarded its copy just after a fault, on a holder's word from before it. No node can tell that run from one in which the discard came first, and that one passes | `PendingDiscards` excuses a trim, a drop or a release that the same process could have decided before the fault, for only the entries in the destroyed rows |
 | 82003250 | A former voter deleted the last rows of the system group. The exemption for members that are no sources had used a rolled-back map | Its release excuses that group's entries from before the last loss |
 | 91002153 | A skipped member's entry replaced an announced one in the system group, whose map all members had saved | Permitted after a forced start, if the next map descends from the replaced one |
 | 82005335 | Grants to a joiner's erased incarnation counted for its repetition | Grants end when their holder's disk loses batches |
@@ -131,11 +131,7 @@ Any change of the protocol redraws the seeds. Each was traced on its own build, 
 
 The last four rules and the one for former voters have no test of their own.
 
-These still fail:
-
-| Seed | Build | Violation | Cause |
-|---|---|---|---|
-| 93000049, with a loss | b455ebec | `progress` | A joiner brought a group's stable position from a history that a majority had lost, probably in a listing from before their rollback. The restored voters never met it in their start-up checks. The group has no rows at that position, and needs `recover` |
+Seeds 94002175 and 93000049 show [silent_joiner_brings_lost_history](bugs/silent_joiner_brings_lost_history.md), which is fixed only in part. They were not run again.
 
 ## Wrong guesses
 

@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import java.util.stream.Collectors;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.MembershipChange;
@@ -69,6 +70,8 @@ public final class Membership {
         /** Switches to a newer map. Never called in the middle of other protocol work. */
         void adoptShardMap(ShardMap shardMap);
     }
+
+    private static final int JOINER_TIMEOUT_LEASES = 3;
 
     private final NodeRuntime runtime;
     private final Topology topology;
@@ -157,7 +160,12 @@ public final class Membership {
             IntPredicate isExempt,
             Supplier<LostRowsPolicy> lostRowsPolicy) {
         reports.forEach(report -> reconfigurationAcceptor.mergeState(report.getFallbackState()));
-        Resync started = new Resync(topology, terms, this::sendMessage, copier, nodeRecord, isExempt, lostRowsPolicy);
+        Set<Integer> verifiedIds = reports.stream()
+                .filter(ProgressReport::getIsDiskVerified)
+                .map(report -> report.getQuery().getReceiverMemberId())
+                .collect(Collectors.toSet());
+        Resync started = new Resync(topology, terms, this::sendMessage, copier, nodeRecord, isExempt, verifiedIds, lostRowsPolicy);
+        runtime.timers().scheduleAfter(JOINER_TIMEOUT_LEASES * runtime.intervals().leaseNanos(), started::stopAwaitingJoiners);
         resync = started;
         return started;
     }

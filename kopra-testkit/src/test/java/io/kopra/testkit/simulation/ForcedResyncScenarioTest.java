@@ -1,5 +1,7 @@
 package io.kopra.testkit.simulation;
 
+import io.kopra.junit.KnownBug;
+import java.util.stream.IntStream;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -201,6 +203,52 @@ class ForcedResyncScenarioTest {
         script.runUntil(
                 () -> ShardRecords.isEvicted(script.cluster.getMembership().getLatestMap(), 1));
         restarts.getFirst().run();
+
+        losses.repairAndAuditCluster();
+    }
+
+    /** Seed 94002175. A forced start makes the joiner C forget what it has seen of A and B, which are then restored again. */
+    @Test
+    void joinerOfALostHistoryRejectsNoLaterCommit() {
+        restoreVotersDuringJoin(false);
+    }
+
+    @Test
+    @KnownBug(name = "silent_joiner_brings_lost_history", failure = "is chosen through position")
+    void silentJoinerOfALostHistoryRejectsNoLaterCommit() {
+        restoreVotersDuringJoin(true);
+    }
+
+    private static void restoreVotersDuringJoin(boolean isJoinerSilent) {
+        LossScript losses = LossScript.startCluster(1, 1, 1);
+        ScriptedCluster script = losses.script();
+        MoveScript moves = new MoveScript(script);
+        Runnable finishJoins = moves.holdJoins();
+        Runnable deliverCopies = script.dropCopyMessages(sent -> sent.sender().getSite() == C);
+        script.getMachine(C).getData().wipeDisks().run();
+        script.runUntil(() -> moves.getShard().getJoinsCount() > 0);
+        script.runFor(LEASE_NANOS);
+        Runnable restoreVoters = backUpSites(losses, A, B);
+        new ForkedCluster(script).commitPlacement(GROUP_ID, A, List.of(A, B, C));
+        IntStream.range(0, 5).forEach(_ -> script.commitWrite(A));
+        deliverCopies.run();
+        script.runFor(3 * LEASE_NANOS);
+        restoreVoters.run();
+        Runnable deliverFrames = script.addRule(transmission -> {
+            if (transmission.getReceiver().getSite() == C && transmission.getFrame().getSenderRunId() != 0) {
+                transmission.dropFrame();
+            }
+        });
+        rebootAndForce(losses, A, B);
+        script.runFor(LEASE_NANOS);
+        restoreVoters.run();
+        deliverFrames.run();
+        Runnable deliverListings = script.addRule(transmission ->
+                transmission.dropMembershipMessages(_ -> isJoinerSilent && transmission.getSender().getSite() == C));
+        script.commitWrite(A);
+        deliverListings.run();
+
+        finishJoins.run();
 
         losses.repairAndAuditCluster();
     }

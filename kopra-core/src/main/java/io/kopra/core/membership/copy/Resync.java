@@ -1,5 +1,6 @@
 package io.kopra.core.membership.copy;
 
+import java.util.Set;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
@@ -39,6 +40,7 @@ public final class Resync {
     private final boolean isFirstRun;
     private final boolean listsJoiners;
     private final IntPredicate isExempt;
+    private final Set<Integer> verifiedIds;
     private final Supplier<LostRowsPolicy> lostRowsPolicy;
     private final Map<Integer, Summary> summariesByMemberId = new HashMap<>();
     private final BitSet shards;
@@ -48,8 +50,12 @@ public final class Resync {
     private final BitSet lostRowsShards = new BitSet();
 
     private boolean needsRepeat;
+    private boolean awaitsJoiners = true;
 
-    /** {@code isExempt} selects the members that are not waited for, because their data is gone. */
+    /**
+     * @param isExempt selects the members that are not waited for, because their data is gone
+     * @param verifiedIds the members that ran with a verified disk when they answered the start-up check
+     */
     public Resync(
             Topology topology,
             ShardTerms terms,
@@ -57,12 +63,14 @@ public final class Resync {
             ShardCopier copier,
             NodeRecord nodeRecord,
             IntPredicate isExempt,
+            Set<Integer> verifiedIds,
             Supplier<LostRowsPolicy> lostRowsPolicy) {
         this.topology = topology;
         this.terms = terms;
         this.sender = sender;
         this.copier = copier;
         this.isExempt = isExempt;
+        this.verifiedIds = verifiedIds;
         this.lostRowsPolicy = lostRowsPolicy;
         baseline = nodeRecord.getResyncBaseline();
         baselineShards = BitSet.valueOf(baseline.getVotingShards().toByteArray());
@@ -162,10 +170,26 @@ public final class Resync {
         Shard record = getRecord(shard);
         return IntStream.concat(
                         ShardRecords.streamSourceIds(record),
-                        listsJoiners ? ShardRecords.streamJoinerIds(record) : IntStream.empty())
+                        ShardRecords.streamJoinerIds(record).filter(id -> listsJoiners || mayHaveLostCommits(record, id)))
                 .distinct()
                 .filter(memberId -> memberId != topology.getMemberId())
                 .filter(memberId -> !isExempt.test(memberId) || !isSilent(memberId));
+    }
+
+    /**
+     * Without a verified majority, the sources may all have been rolled back, and a running joiner may have what they have lost. It
+     * has no votes, so the resync can do without it after {@link #stopAwaitingJoiners}.
+     */
+    private boolean mayHaveLostCommits(Shard record, int joinerId) {
+        return verifiedIds.contains(joinerId)
+                && (awaitsJoiners || !isSilent(joinerId))
+                && !record.getIsRecovering()
+                && ShardRecords.countSources(record, verifiedIds::contains) < ShardRecords.getMajority(record)
+                && ClusterVersions.getVersion(topology.getShardMap()) >= ClusterVersions.RELEASE_0_7;
+    }
+
+    public void stopAwaitingJoiners() {
+        awaitsJoiners = false;
     }
 
     LostRowsPolicy getLostRowsPolicy() {

@@ -1,6 +1,5 @@
 package io.kopra.core.membership;
 
-import java.util.stream.Collectors;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.MembershipChange;
@@ -59,6 +58,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The membership roles of a running node, and the dispatch of messages, maps and ticks to them. */
@@ -164,8 +164,10 @@ public final class Membership {
                 .filter(ProgressReport::getIsDiskVerified)
                 .map(report -> report.getQuery().getReceiverMemberId())
                 .collect(Collectors.toSet());
-        Resync started = new Resync(topology, terms, this::sendMessage, copier, nodeRecord, isExempt, verifiedIds, lostRowsPolicy);
-        runtime.timers().scheduleAfter(JOINER_TIMEOUT_LEASES * runtime.intervals().leaseNanos(), started::stopAwaitingJoiners);
+        Resync started = new Resync(
+                topology, terms, this::sendMessage, copier, nodeRecord, isExempt, verifiedIds, lostRowsPolicy);
+        runtime.timers()
+                .scheduleAfter(JOINER_TIMEOUT_LEASES * runtime.intervals().leaseNanos(), started::stopAwaitingJoiners);
         resync = started;
         return started;
     }

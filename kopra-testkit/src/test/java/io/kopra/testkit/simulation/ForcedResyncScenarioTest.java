@@ -1,7 +1,5 @@
 package io.kopra.testkit.simulation;
 
-import io.kopra.junit.KnownBug;
-import java.util.stream.IntStream;
 import static io.kopra.testkit.simulation.ScriptedCluster.A;
 import static io.kopra.testkit.simulation.ScriptedCluster.B;
 import static io.kopra.testkit.simulation.ScriptedCluster.C;
@@ -19,6 +17,7 @@ import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.wire.Applied;
 import io.kopra.core.wire.RecordCodec;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.util.Collections;
@@ -27,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -235,7 +235,8 @@ class ForcedResyncScenarioTest {
         script.runFor(3 * LEASE_NANOS);
         restoreVoters.run();
         Runnable deliverFrames = script.addRule(transmission -> {
-            if (transmission.getReceiver().getSite() == C && transmission.getFrame().getSenderRunId() != 0) {
+            if (transmission.getReceiver().getSite() == C
+                    && transmission.getFrame().getSenderRunId() != 0) {
                 transmission.dropFrame();
             }
         });
@@ -243,8 +244,8 @@ class ForcedResyncScenarioTest {
         script.runFor(LEASE_NANOS);
         restoreVoters.run();
         deliverFrames.run();
-        Runnable deliverListings = script.addRule(transmission ->
-                transmission.dropMembershipMessages(_ -> isJoinerSilent && transmission.getSender().getSite() == C));
+        Runnable deliverListings = script.addRule(transmission -> transmission.dropMembershipMessages(
+                _ -> isJoinerSilent && transmission.getSender().getSite() == C));
         script.commitWrite(A);
         deliverListings.run();
 

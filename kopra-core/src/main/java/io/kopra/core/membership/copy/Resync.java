@@ -1,6 +1,5 @@
 package io.kopra.core.membership.copy;
 
-import java.util.Set;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.cluster.Topology;
 import io.kopra.core.environment.Lane;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -170,7 +170,8 @@ public final class Resync {
         Shard record = getRecord(shard);
         return IntStream.concat(
                         ShardRecords.streamSourceIds(record),
-                        ShardRecords.streamJoinerIds(record).filter(id -> listsJoiners || mayHaveLostCommits(record, id)))
+                        ShardRecords.streamJoinerIds(record)
+                                .filter(id -> listsJoiners || mayHaveLostCommits(record, id)))
                 .distinct()
                 .filter(memberId -> memberId != topology.getMemberId())
                 .filter(memberId -> !isExempt.test(memberId) || !isSilent(memberId));

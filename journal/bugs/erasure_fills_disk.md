@@ -50,7 +50,7 @@ while space is short. A full voter still logs a mark for each missed group, and 
 | Compacted files. Idle iterators pin them, and were closed only between two calls of the checkpoint thread, which last many seconds on a full disk. The metadata table was on the disk three times, 240 MiB for 84, and the monitor took the old files for a compaction's progress | The maintenance thread closes idle iterators every 250 ms |
 | Replaced values. Universal compaction lets a table grow to three times its size: the headers took 89 MiB for 35. Each such byte also needs one for the compaction, after page files have taken the spare space | With a quarter of the reserve used, each checkpoint compacts one table at a time until the files above the last level are within an eighth of the reserve |
 
-Three runs with both fixes left 214, 225 and 412 MiB, and one with twice the groups left 497. Checkpoints and cleaning may go down to half of the reserve by design. The machine was less busy in the last two runs.
+Six runs with both fixes left 214, 225, 249, 251, 307 and 412 MiB, and one with twice the groups left 497. Checkpoints and cleaning may go down to half of the reserve by design. The machine was less busy in the later runs, and two more runs without the fixes left 230 and 241.
 
 | Rejected, by reasoning | Reason |
 |---|---|

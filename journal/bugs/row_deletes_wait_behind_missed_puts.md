@@ -57,6 +57,16 @@ uncompressed ones. `Fetch.refused_log_bytes` is new; an earlier leader ignores i
 The missed puts exceed the spare space, about 800 MiB by default, and either the group is still large or no majority of storage sites has space. The node's rows are then one of the copies that the stable
 position counts on. It cannot drop them, and cannot reach a later state without the puts. Only another site's space helps, which is the operator's decision: move the group, or add a node.
 
+**A further attempt, built and dropped.** `FullDiskBypass` ignored the group's size if the sites with rows and space were already a majority, so that no witness copies anything. It ran only in the simulator.
+
+| Scenario | Result |
+|---|---|
+| Four full sites of five, half of a large group deleted | The deletes reached the full disk |
+| Three full sites of five, as in the `@KnownBug` test | No change: two sites are no majority |
+| Four full sites, 9 MB of missed puts and no delete | The full node dropped the group's rows, which it keeps without the change. A scan ends after 8 MiB, so its request does not show that any row was deleted |
+
+Not built: scan the whole missed log, and tell the leader whether its deletes free space. That would help only groups with more full sites than a majority.
+
 **Tests.** `FullDiskScenarioTest`: `rowDeleteReachesAFullDiskThatHasMissedPuts`, `fullDiskTakesNoDeleteThatFreesLessThanItsMissedPuts`, `fullDiskWithoutSpaceForMissedPutsDropsAGroupThatHasBecomeSmall`,
 `copiesNoGroupThatIsLargerThanTheMissedPuts` and `readsAnUnchangedMissedLogOnceInEachPause`. The one with this name's `@KnownBug` shows what remains. The first such test deleted an absent key, which frees nothing and
 is rightly not fetched. On real processes with 700 MiB, a range delete or the group's deletion freed the disk within seconds, behind one missed put or 180 MB. Deleting one row of that group promoted nobody.

@@ -8,6 +8,8 @@
 
 **Fix.** `findDay` alone decides. It also takes the obsolete years and the comments of RFC 5322, and a field without a day matches nothing.
 
+**A regression.** The first fix removed comments with a regular expression, and so missed a date with a nested one (`nested_date_comment_misses_search`, found by the model that tried it). Mime4j's parser removes them now.
+
 **Cost.** None.
 
 **Test.** `ImapTest.searchesBySentDateBesideOddDateFields`.

@@ -87,7 +87,10 @@ class ImapTest extends ServerFixture {
     @Test
     void searchesBySentDateBesideOddDateFields() throws IOException {
         for (String date : List.of(
-                "1578220200000", "Sun, 5 Jan 20 23:30:00 -0500", "5 (day) Jan 120 01:00 +0900", "5 Jan 99 10:30 GMT")) {
+                "1578220200000",
+                "Sun, 5 Jan 20 23:30:00 -0500",
+                "5 (a (b) \\) c) Jan 120 01:00 +0900",
+                "5 Jan 99 10:30 GMT")) {
             assertThat(deliverMessage(server, "Date: " + date + "\r\n\r\nText\r\n"))
                     .startsWith("250");
         }

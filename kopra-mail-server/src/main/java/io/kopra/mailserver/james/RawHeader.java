@@ -16,12 +16,15 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.james.mime4j.codec.DecodeMonitor;
 import org.apache.james.mime4j.codec.DecoderUtil;
+import org.apache.james.mime4j.stream.ParserCursor;
+import org.apache.james.mime4j.stream.RawFieldParser;
+import org.apache.james.mime4j.util.ByteSequence;
+import org.apache.james.mime4j.util.ContentUtil;
 
 /** The header of a message, with its bytes unchanged. James's own headers lose each byte outside ASCII, as of raw UTF-8. */
 final class RawHeader {
     private static final Pattern FIELD_END = Pattern.compile("\r?\n(?![ \t])");
     private static final Pattern DAY = Pattern.compile("(\\d{1,2})\\s*([A-Za-z]{3})\\s*(\\d{2,4})");
-    private static final Pattern COMMENT = Pattern.compile("\\([^()]*+\\)");
     private static final DateTimeFormatter DAY_FORMAT = new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
             .appendPattern("d MMM uuuu")
@@ -50,13 +53,18 @@ final class RawHeader {
         try {
             return streamValues(name)
                     .findFirst()
-                    .map(value -> DAY.matcher(COMMENT.matcher(value).replaceAll(" ")))
+                    .map(value -> DAY.matcher(removeComments(value)))
                     .filter(Matcher::find)
                     .map(day -> LocalDate.parse(
                             String.join(" ", day.group(1), day.group(2), expandYear(day.group(3))), DAY_FORMAT));
         } catch (DateTimeParseException _) {
             return Optional.empty();
         }
+    }
+
+    private static String removeComments(String value) {
+        ByteSequence bytes = ContentUtil.encode(ISO_8859_1, value);
+        return RawFieldParser.DEFAULT.parseToken(bytes, new ParserCursor(0, bytes.length()), null);
     }
 
     /** RFC 5322, section 4.3, defines the years of two and three digits. */

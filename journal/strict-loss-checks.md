@@ -133,6 +133,11 @@ The last four rules and the one for former voters have no test of their own.
 
 Seeds 94002175 and 93000049 show [silent_joiner_brings_lost_history](bugs/silent_joiner_brings_lost_history.md), which is fixed only in part. They were not run again.
 
+Seed 94002708, with a loss on 4fc932f9, still violates `lost commit`, and is not decided. Restored voters committed, and a lost map then returned with a voter that had a longer log.
+The shorter side was reset for it. The product may be unable to avoid that, as in `both_map_branches_accept_commits`, but the checks permit no loss there.
+
+Of 3,750 seeds with a loss on the commits between these fixes, 7 failed. Afterwards, 1,600 with a loss and 950 of the default mix had no failure; 400 and 200 of them ran on the last commit.
+
 ## Wrong guesses
 
 - A returned disk first withdrew the excuses of everything that any disk held. That blamed the product for a copy on an exempt member (71000111). It now withdraws only what that disk adds.

@@ -1,8 +1,10 @@
 package io.kopra.testkit.simulation.check;
 
 import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Table;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Shards;
 import io.kopra.api.proto.Consistency;
@@ -104,7 +106,9 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
 
     private final BiMap<Integer, Machine> machinesByDiskId = HashBiMap.create();
     private final Set<Machine> emptyMachines = new HashSet<>();
-    private final Map<Long, List<String>> comparedIdsByRequestId = new HashMap<>();
+    /** By the address of its sender and its id, the groups of each request with {@code get_headers}. */
+    private final Table<String, Long, List<String>> comparedGroupIds = HashBasedTable.create();
+
     private int lastAliasId;
 
     public SafetyChecker(SimulatedCluster cluster, ActionRegistry registry) {
@@ -474,23 +478,30 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                     ? handshake.getHeaderRequest()
                     : message.getMembership().getCopyRequest();
             if (request.hasGetHeaders()) {
-                comparedIdsByRequestId.put(
-                        request.getRequestId(), request.getGetHeaders().getGroupIdsList());
+                comparedGroupIds.put(
+                        frame.getSenderAddress(),
+                        request.getRequestId(),
+                        request.getGetHeaders().getGroupIdsList());
             }
             recordHeaders(
-                    receiverId,
+                    receiver,
                     handshake.hasHeaderReply()
                             ? handshake.getHeaderReply()
                             : message.getMembership().getCopyReply());
         }
     }
 
-    private void recordHeaders(int receiverId, CopyReply reply) {
+    private void recordHeaders(Machine receiver, CopyReply reply) {
         List<ListedHeader> headers = reply.getHeaderPage().getHeadersList();
+        if (headers.isEmpty()) {
+            return;
+        }
+        int receiverId = getDiskId(receiver);
+        String address = receiver.createMember().getAddress();
         for (int index = 0; index < headers.size(); index++) {
             ListedHeader listed = headers.get(index);
             // A reply to `get_headers` names no groups.
-            List<String> groupIds = comparedIdsByRequestId.getOrDefault(reply.getRequestId(), List.of());
+            List<String> groupIds = comparedGroupIds.row(address).getOrDefault(reply.getRequestId(), List.of());
             if (!listed.getGroupId().isEmpty()) {
                 getChecks(listed.getGroupId()).pendingDiscards.recordListedHeader(receiverId, listed.getHeader());
             } else if (index < groupIds.size()) {

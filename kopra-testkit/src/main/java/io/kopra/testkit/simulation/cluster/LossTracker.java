@@ -129,9 +129,12 @@ final class LossTracker {
         for (int shard = 0; shard < next.getShardsCount(); shard++) {
             // A lost map may return with its unfinished recovery, and with that one's reset token.
             boolean isNewRecord = isRecovering(next.getShards(shard))
-                    && recoveryRecords.put(
-                            shard,
-                            next.getShards(shard).toBuilder().clearEpoch().build());
+                    && (recoveryRecords.put(
+                                    shard,
+                                    next.getShards(shard).toBuilder()
+                                            .clearEpoch()
+                                            .build())
+                            || !cluster.getMembership().hasPermittedMapLoss());
             if (!isNewRecord || previous.getShards(shard).getIsRecovering()) {
                 continue;
             }

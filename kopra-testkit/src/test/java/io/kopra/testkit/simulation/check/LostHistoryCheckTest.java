@@ -361,7 +361,8 @@ class LostHistoryCheckTest {
     @ParameterizedTest
     @CsvSource({"BEFORE_FAULT, true", "BEFORE_RESTART, false", "AFTER_FAULT, false"})
     void excusesASetAsideDiskOnlyIfItsProcessComparedItBeforeTheFault(Delivery delivery, boolean isExcused) {
-        Frame.Builder comparison = createListing(1, false).toBuilder();
+        Frame.Builder comparison = createListing(1, false).toBuilder()
+                .setSenderAddress(getMachine(2).createMember().getAddress());
         comparison
                 .getNodeMessagesBuilder(0)
                 .getMembershipBuilder()

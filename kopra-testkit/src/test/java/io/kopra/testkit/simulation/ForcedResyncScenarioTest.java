@@ -219,6 +219,26 @@ class ForcedResyncScenarioTest {
         restoreVotersDuringJoin(true);
     }
 
+    @Test
+    @KnownBug(name = "successive_forced_starts_wait_for_each_other", failure = "the awaited condition")
+    void bothSidesOfAContradictionStartIfTheyAreForcedInTurn() {
+        LossScript losses = startWithFullSites(3, A, B, C);
+        ScriptedCluster script = losses.script();
+        Runnable restoreLongerSide = forkByRestore(losses, C);
+        Runnable startThird = script.getMachine(B).cutPower();
+        script.getMachine(A).cutPower().run();
+        restoreLongerSide.run();
+        script.runFor(LEASE_NANOS);
+
+        losses.forceStart(script.getMachine(C));
+        script.runFor(3 * LEASE_NANOS);
+        startThird.run();
+        script.runFor(LEASE_NANOS);
+        script.cluster.getMachines(List.of(A, B)).forEach(losses::forceStart);
+
+        script.runUntil(() -> script.cluster.getMachines().stream().allMatch(Machine::hasSyncWatermark));
+    }
+
     private static void restoreVotersDuringJoin(boolean isJoinerSilent) {
         LossScript losses = LossScript.startCluster(1, 1, 1);
         ScriptedCluster script = losses.script();

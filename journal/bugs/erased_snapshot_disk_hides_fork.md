@@ -1,17 +1,19 @@
 # erased_snapshot_disk_hides_fork
 
+Open. A fix was built and reverted.
+
 **Found by** the models that fixed `rebuild_during_outage_reports_copies`, as the cost of that fix. Release 0.6.0 reported this fork.
 
 **How it showed.** C ran from a snapshot and voted with B, while A was cut off with the first side. C's disk was erased before A returned. A saved its side, and no status named it.
 
-**Cause.** A copy was reported only after a proven rollback. A alone cannot tell this run from one in which C's disk simply failed during A's outage.
+**Cause.** A copy is reported only after a proven rollback. A alone cannot tell this run from one in which C's disk simply failed during A's outage.
 
-**Fix.** B can tell. A node that returns to a snapshot is silent first, and then answers again. So `UnverifiedPeers` records each peer that starts to answer while another voter of its shards is silent, until all have answered for a lease duration.
-If such a peer is lost first, the node records a rollback, and its heartbeats tell the others. Both facts are in its `NodeRecord`, so they outlast a restart.
+**A failed attempt.** Each node recorded the peers that started to answer while another voter was silent, and inferred a rollback if such a peer was lost before all had answered.
+That reported this fork, but also [copies after ordinary faults](peer_restart_reports_false_copies.md), which blocked `replace`, `decommission` and `erase-deleted`.
+
+**A second one.** A narrower rule counted only a peer that the same process had seen answer before, and only if it had left the map. The false reports ended, and so did the report of this fork.
+B is down while C votes with A. It starts, and finds A silent and C running. It observes the same if A has merely crashed meanwhile.
 
 **Rejected.** Reporting every such copy, as 0.6.0 did: each disk that fails during an outage then blocks `erase-deleted` and `node replace`.
 
-**Cost.** A false report still follows if a voter restarts during another's outage, and then loses its disk before that ends. No remaining node has evidence that separates this from the fork.
-A node writes its record when that set of peers changes. `NodeRecord` and `Heartbeat` each have a new field in cluster version 3.
-
-**Test.** `SavedCopyScenarioTest.forkIsReportedAlthoughTheRestoredDiskIsErased`. `rebuildDuringAnOutageReportsNothing` still passes.
+**Tests.** `SavedCopyScenarioTest.forkIsReportedAlthoughTheRestoredDiskIsErased` is expected to fail. `forkIsSavedAlthoughTheRestoredDiskIsErased` shows that the commit is in an unreported copy.

@@ -7,7 +7,6 @@ import io.kopra.core.proto.PeerRecord;
 import io.kopra.core.proto.PeerRecordOrBuilder;
 import io.kopra.core.replica.BatchWriter;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -170,10 +169,6 @@ public final class PeerRecords {
     /** See {@link NodeRecord#getPeerRollbackMillis}. */
     public long getPeerRollbackMillis() {
         return identity.getPeerRollbackMillis();
-    }
-
-    public List<Integer> getUnverifiedPeerIds() {
-        return identity.getUnverifiedPeerIdsList();
     }
 
     public void recordPeerRollback(long wallMillis) {

@@ -31,7 +31,7 @@ import java.time.Duration;
  * a site that may have voted for them is silent or was just rebuilt.
  *
  * <p>The suspicion ends once {@link RollbackSuspects} has verified the shard. If a voter is rebuilt first, the copy is reported if this node
- * or a peer has lately recorded a rollback, proven or by {@link UnverifiedPeers}. Otherwise it is only retained for some days.
+ * or a peer has lately recorded a proven rollback. Otherwise it is only retained for some days.
  */
 public final class OverwrittenEntries {
     /** How long after a peer's rollback a new copy is attributed to it. */
@@ -44,7 +44,7 @@ public final class OverwrittenEntries {
     private final SavedCopies copies;
     private final RollbackSuspects suspects;
 
-    private final UnverifiedPeers unverifiedPeers;
+    private final PeerRollbacks peerRollbacks;
 
     private long nextReviewNanos;
 
@@ -62,7 +62,7 @@ public final class OverwrittenEntries {
         this.copies = copies;
         nextReviewNanos = runtime.getNowNanos();
         suspects = new RollbackSuspects(runtime, localVoter, () -> replicaLog.countLaggingGroups() > 0);
-        unverifiedPeers = new UnverifiedPeers(runtime, topology, peerRecords);
+        peerRollbacks = new PeerRollbacks(runtime, topology, peerRecords);
         replicaLog.setOverwriteListener(this::saveEntries);
         replicaLog.setSkipListener(this::saveBeforeSkip);
         replicaLog.setRecoveryListener((replica, rowsPosition) -> {
@@ -133,8 +133,8 @@ public final class OverwrittenEntries {
 
     public void runTick() {
         suspects.runTick();
-        unverifiedPeers.runTick(suspects.getVoterSets());
-        if (unverifiedPeers.tryAdoptRollback()) {
+        peerRollbacks.publishRollback();
+        if (peerRollbacks.tryAdoptRollback()) {
             suspects.suspectUnverifiedShards();
         }
         if (runtime.getNowNanos() >= nextReviewNanos) {

@@ -154,18 +154,13 @@ final class RollbackSuspects {
         }
     }
 
-    static int findSilentSites(VoterSet voters) {
+    private static int findSilentSites(VoterSet voters) {
         return ((1 << voters.getSiteCount()) - 1) & ~voters.selectMemberSites(RollbackSuspects::isAnswering);
     }
 
     /** A new peer counts as responsive before its first reply, which a rolled-back one never sends. */
-    static boolean isAnswering(Peer peer) {
+    private static boolean isAnswering(Peer peer) {
         return peer.isKnownResponsive() && peer.getRoundTripMicros() > 0;
-    }
-
-    /** Returns the voter sets as of the last tick. */
-    List<VoterSet> getVoterSets() {
-        return voterSets;
     }
 
     private long computeWindowEndNanos() {

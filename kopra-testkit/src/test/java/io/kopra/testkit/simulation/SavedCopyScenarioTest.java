@@ -247,10 +247,28 @@ class SavedCopyScenarioTest {
         assertThat(countStoredPages(A)).isZero();
     }
 
-    /** C leads and acknowledges a write that only A's tail has. Its disk is erased before A can prove its rollback. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void forkIsReportedAlthoughTheRestoredDiskIsErased(boolean restartsSurvivor) {
+    void forkIsSavedAlthoughTheRestoredDiskIsErased(boolean restartsSurvivor) {
+        eraseRestoredDisk(restartsSurvivor);
+
+        forked.includesUnreported = true;
+        assertLostCommitsAreSaved();
+    }
+
+    @Test
+    @KnownBug(name = "erased_snapshot_disk_hides_fork", failure = "the reported copies")
+    void forkIsReportedAlthoughTheRestoredDiskIsErased() {
+        eraseRestoredDisk(false);
+
+        assertThat(forked.listReportedCopies())
+                .as("the reported copies")
+                .extracting(SavedCopy::getCause)
+                .containsExactly(SavedCopy.Cause.OVERWRITTEN_ENTRIES);
+    }
+
+    /** C leads and acknowledges a write that only A's tail has. Its disk is erased before A can prove its rollback. */
+    private void eraseRestoredDisk(boolean restartsSurvivor) {
         forked.commitPlacement(GROUP_ID, C, List.of(C, B));
         Runnable heal = forked.forkCluster(
                 () -> {
@@ -265,11 +283,6 @@ class SavedCopyScenarioTest {
 
         heal.run();
         script.runFor(10 * LEASE_NANOS);
-
-        assertThat(forked.listReportedCopies())
-                .extracting(SavedCopy::getCause)
-                .containsExactly(SavedCopy.Cause.OVERWRITTEN_ENTRIES);
-        assertLostCommitsAreSaved();
     }
 
     @Test
@@ -448,6 +461,73 @@ class SavedCopyScenarioTest {
         assertThat(listUnreportedCopies(C)).isNotEmpty();
         assertThat(findErasureBlocker(C)).isEmpty();
         assertThat(listUnreportedCopies(C)).isEmpty();
+    }
+
+    /** B observes the same as in {@link #eraseRestoredDisk} if it stops before the outage of A. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void peerRestartBeforeADiskReplacementReportsNothing(boolean stopsBeforeOutage) {
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B));
+        script.runFor(LEASE_NANOS);
+        Runnable restartB = stopsBeforeOutage ? script.getMachine(B).killProcess() : () -> {};
+        Runnable restartA = killLeaderWithUnacknowledgedWrite();
+        restartB.run();
+        script.commitWrite(B);
+        if (!stopsBeforeOutage) {
+            restartNode(B);
+        }
+        script.runFor(LEASE_NANOS);
+
+        assertDiskReplacementReportsNothing(restartA);
+    }
+
+    @Test
+    void killedJoinerCausesNoReportInALaterDiskReplacement() {
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B));
+        Machine joiner = script.cluster.addMachine(B);
+        assertThat(script.changeMembership(A, MembershipChange.newBuilder().setAdd(joiner.createMember())))
+                .isNull();
+        script.runUntil(this::hasJoin);
+        Runnable heal = script.isolateSites(C);
+        script.runFor(LEASE_NANOS);
+        Runnable restartJoiner = joiner.killProcess();
+        heal.run();
+        script.runUntil(() -> !hasJoin());
+        restartJoiner.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        commitWrites(A, 1);
+        Runnable restartA = killLeaderWithUnacknowledgedWrite();
+        script.commitWrite(B);
+
+        assertDiskReplacementReportsNothing(restartA);
+    }
+
+    private boolean hasJoin() {
+        return script.cluster.getMembership().getLatestMap().getShardsList().stream()
+                .anyMatch(shard -> shard.getJoinsCount() > 0);
+    }
+
+    /** Returns the action that restarts A. */
+    private Runnable killLeaderWithUnacknowledgedWrite() {
+        Runnable heal = script.isolateSites(A);
+        forked.submitWrite(GROUP_ID, A);
+        script.runFor(LEASE_NANOS);
+        Runnable restartA = script.getMachine(A).killProcess();
+        heal.run();
+        return restartA;
+    }
+
+    private void assertDiskReplacementReportsNothing(Runnable restartA) {
+        script.getMachine(C).getData().wipeDisks().run();
+        restartA.run();
+        script.runFor(10 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        script.auditCluster();
+
+        assertThat(forked.listReportedCopies()).as("the reported copies").isEmpty();
+        assertThat(listUnreportedCopies(A)).isNotEmpty();
+        assertThat(findErasureBlocker(A)).isEmpty();
     }
 
     /** C has answered B since its rollback, of which only A knows. B never learns that C has committed the entry. */

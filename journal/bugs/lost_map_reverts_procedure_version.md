@@ -16,6 +16,6 @@ checks that they load, and commits the lost state. It does that once for each lo
 **Why the rest has no fix.** In one run a majority commits a deployment while a site is cut off, and in the other nobody deploys. Then that majority's disks are lost. The survivor has the same disk and messages in both, and must run the older version in the second.
 The same holds for the time before an informed node returns. Waiting for every site would stop deployments in each outage.
 
-**Cost.** One small file, and a thread that wakes each second. After a lost rollback, a second rollback on the surviving branch may be taken for an earlier state and be undone once.
+**Cost.** One small file, and a thread that wakes each second. At first it could also [undo a later command](lost_deployment_undoes_later_command.md).
 
 **Tests.** `LastDeploymentTest`. `LostDeploymentScenarioTest` now shows the remainder, since the simulator does not run the server's files.

@@ -18,6 +18,7 @@ import io.kopra.client.AdminClient;
 import io.kopra.client.KopraClient;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.server.procedure.JarStore;
+import io.kopra.server.procedure.LastDeployment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,8 +85,9 @@ public final class ProcedureDeployer {
         if (!allowsRemoval) {
             requireNoRemoval(view, next, names);
         }
-        ShardMap shardMap =
-                membership.submitChange(view, MembershipChange.newBuilder().setSetProcedures(next), repeatAdvice);
+        MembershipChange.Builder change =
+                MembershipChange.newBuilder().setSetProcedures(LastDeployment.addResetToken(view.shardMap(), next));
+        ShardMap shardMap = membership.submitChange(view, change, repeatAdvice);
         if (!next.equals(getState()) && !shardMap.getBackup().getIsRestoring()) {
             deleteOtherJars.run();
         }

@@ -5,6 +5,8 @@ import io.kopra.api.ProcedureVersions;
 import io.kopra.api.proto.ProcedureState;
 import io.kopra.api.proto.ProcedureVersion;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ClusterVersions;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -103,7 +105,8 @@ public final class LastDeployment {
         }
         boolean wasLost = isLost;
         isLost = shardMap.getClusterId().equals(recorded.getClusterId())
-                && precedesState(shardMap.getProcedures(), recorded.getProcedures());
+                && precedesState(shardMap.getProcedures(), recorded.getProcedures())
+                && !hasCommandAfterLoss(shardMap);
         if (isLost && !wasLost) {
             LOGGER.warning("The shard map lacks a deployment, which this node repeats: version=%d, lostVersion=%d"
                     .formatted(
@@ -120,6 +123,28 @@ public final class LastDeployment {
             recorded = seen;
         }
         saveIfChanged();
+    }
+
+    /**
+     * Returns {@code next}, an operator's change of {@code shardMap}, with the map's reset token. So the first command after a loss takes a
+     * revision even if its version is already active, and no node repeats a lost deployment afterwards.
+     */
+    public static ProcedureState addResetToken(ShardMap shardMap, ProcedureState next) {
+        long resetToken = ShardRecords.getSystemShard(shardMap).getResetToken();
+        if (resetToken == next.getResetToken() || ClusterVersions.getVersion(shardMap) < ClusterVersions.RELEASE_0_7) {
+            return next;
+        }
+        return next.toBuilder()
+                .setRevision(shardMap.getProcedures().getRevision() + 1)
+                .setResetToken(resetToken)
+                .build();
+    }
+
+    private boolean hasCommandAfterLoss(ShardMap shardMap) {
+        long resetToken = shardMap.getProcedures().getResetToken();
+        return resetToken != 0
+                && resetToken != recorded.getProcedures().getResetToken()
+                && resetToken == ShardRecords.getSystemShard(shardMap).getResetToken();
     }
 
     /** Returns whether commands can have led from {@code state} to {@code later}. Each deployment takes one revision. */

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.api.ProcedureVersions;
 import io.kopra.api.proto.ProcedureState;
 import io.kopra.api.proto.ProcedureVersion;
+import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ClusterVersions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -57,6 +59,46 @@ class LastDeploymentTest {
     }
 
     @Test
+    void doesNotUndoARedeploymentOfTheSurvivingVersion() {
+        startNode("cluster", SECOND);
+        LastDeployment node = startNode("cluster", FIRST);
+        setResetToken(7);
+        commitCommand(deployJar(FIRST, "1"));
+
+        runSteps(node);
+
+        assertThat(shardMap.getProcedures().getActiveNumber()).isOne();
+    }
+
+    @Test
+    void doesNotUndoARollbackAfterALostRollback() {
+        startNode("cluster", ProcedureVersions.activateVersion(THIRD, 2));
+        LastDeployment node = startNode("cluster", SECOND);
+        setResetToken(7);
+        commitCommand(ProcedureVersions.activateVersion(SECOND, 1));
+
+        runSteps(node);
+
+        assertThat(shardMap.getProcedures().getActiveNumber()).isOne();
+    }
+
+    @Test
+    void repeatsADeploymentThatASecondRecoveryHasLost() {
+        startNode("cluster", FIRST);
+        setResetToken(7);
+        commitCommand(FIRST);
+        ProcedureState surviving = shardMap.getProcedures();
+        commitCommand(deployJar(surviving, "2"));
+        startNode("cluster", shardMap.getProcedures());
+        LastDeployment node = startNode("cluster", surviving);
+        setResetToken(8);
+
+        runSteps(node);
+
+        assertThat(shardMap.getProcedures().getActiveNumber()).isEqualTo(2);
+    }
+
+    @Test
     void deploysNothingToAnotherCluster() {
         startNode("cluster", THIRD);
 
@@ -81,6 +123,7 @@ class LastDeploymentTest {
                 .setClusterId(clusterId)
                 .setVersion(1)
                 .setProcedures(state)
+                .addShards(Shard.getDefaultInstance())
                 .build();
         return new LastDeployment(directory, () -> shardMap);
     }
@@ -90,6 +133,17 @@ class LastDeploymentTest {
             node.runStep(hashes -> CompletableFuture.completedFuture(restoredHashes.addAll(hashes)), this::commitState);
         }
         assertThat(node.findProblem()).isEmpty();
+    }
+
+    private void setResetToken(long resetToken) {
+        shardMap = shardMap.toBuilder()
+                .setClusterVersion(ClusterVersions.RELEASE_0_7)
+                .setShards(0, Shard.newBuilder().setResetToken(resetToken))
+                .build();
+    }
+
+    private void commitCommand(ProcedureState state) {
+        commitState(LastDeployment.addResetToken(shardMap, state));
     }
 
     private void commitState(ProcedureState state) {

@@ -9,4 +9,6 @@ Also `restored_group_stays_listed_as_lost` and `stopped_voter_delays_every_saved
 | `restored_group_stays_listed_as_lost` | `group list --lost-rows` sometimes named restored groups. Each voter filtered by its own state, and a restore skips the witnesses | Each voter lists every recovered group with a flag, and the latest one decides | `listingNamesTheGroupsThatARecoveryHasEmptied` |
 | `stopped_voter_delays_every_saved_copy` | With the first voter down, each copy waited for its timeout there | A receiver that has timed out is tried last by every transfer | `stoppedVoterDelaysOnlyTheFirstSavedCopies` |
 
+The first fix missed the stable notices of catch-up streams, which now pass the same check. The test showed that once an unrelated timer had changed its schedule.
+
 **Cost.** After a new generation, such a witness fetches once for each group with retained entries. One field in `ListedGroup`.

@@ -144,6 +144,11 @@ public final class ForkResolver {
         return false;
     }
 
+    /** Returns whether the replica may trim for a catch-up stream's {@code notice}. The witness's own query replaces a dropped one. */
+    public boolean admitStreamNotice(Replica replica, StableNotice notice) {
+        return !isRetainingWitness(replica) || !mayFollowRecovery(replica, notice);
+    }
+
     /**
      * Returns whether {@code message} is from a longer log of a later generation. A recovery may have given up this witness's entries,
      * and only the state that a fetch brings shows that.

@@ -317,8 +317,12 @@ final class Roles {
         promotion = new ReaderPromotion(runtime, localVoter, leaderChoice, placementPolicy, this::submitCall);
         fullDiskBypass = new FullDiskBypass(runtime, localVoter, replicas, retention, this::submitCall);
         standby = detector.getStandby();
-        ObjLongConsumer<Replica> entryRetirer = (replica, stablePosition) ->
-                retention.handleStableNotice(replica, new StableNotice(replica.getGroupId(), stablePosition, 0, null));
+        ObjLongConsumer<Replica> entryRetirer = (replica, stablePosition) -> {
+            StableNotice notice = new StableNotice(replica.getGroupId(), stablePosition, 0, null);
+            if (forkResolver.admitStreamNotice(replica, notice)) {
+                retention.handleStableNotice(replica, notice);
+            }
+        };
         catchUpQueries = new CatchUpQueries(runtime, messenger);
         streamSource = new LogStreamSource(runtime, topology, messenger, replicas, entryRetirer);
         LogPageApplier pageApplier =

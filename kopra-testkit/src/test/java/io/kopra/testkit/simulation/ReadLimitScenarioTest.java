@@ -12,6 +12,7 @@ import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.NodeMessage;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.ArrayList;
@@ -84,6 +85,20 @@ class ReadLimitScenarioTest {
         assertThat(readPin(pinIds.get(0)).hasError()).isFalse();
         assertThat(readPin(pinIds.get(1)).hasError()).isFalse();
         assertThat(readPin(pinIds.get(2)).getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
+    }
+
+    @Test
+    @KnownBug(name = "killed_forwarder_pin_stalls_erasure", failure = "the error of a read of the pin")
+    void pinEndsWithTheNodeThatHasForwardedIt() {
+        long pinId = createPins(E, 1, 1).getFirst();
+        assertThat(readPin(pinId).hasError()).isFalse();
+
+        script.getMachine(E).killProcess().run();
+        script.runFor(TimeUnit.SECONDS.toNanos(60));
+
+        assertThat(readPin(pinId).getError().getCode())
+                .as("the error of a read of the pin")
+                .isEqualTo(ErrorCode.POSITION_TOO_OLD);
     }
 
     @Test

@@ -261,6 +261,18 @@ class SavedCopyScenarioTest {
     void forkIsReportedAlthoughTheRestoredDiskIsErased() {
         eraseRestoredDisk(false);
 
+        assertOverwrittenEntriesAreReported();
+    }
+
+    @Test
+    @KnownBug(name = "erased_snapshot_disk_hides_fork", failure = "the reported copies")
+    void forkIsReportedAlthoughTheSurvivorAlsoRestarts() {
+        eraseRestoredDisk(true);
+
+        assertOverwrittenEntriesAreReported();
+    }
+
+    private void assertOverwrittenEntriesAreReported() {
         assertThat(forked.listReportedCopies())
                 .as("the reported copies")
                 .extracting(SavedCopy::getCause)

@@ -183,7 +183,8 @@ public final class DiskStorage implements Storage, Closeable {
         erasureThread.start();
     }
 
-    /** Completes when no file has data that the written batches have deleted or replaced. It rewrites the whole store. */
+    /** Rewrites the whole store. */
+    @Override
     public CompletableFuture<Void> eraseDeletedData() {
         return eraser.requestErasure();
     }

@@ -1,5 +1,7 @@
 package io.kopra.core.environment;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import io.kopra.core.proto.WalBatch;
 import java.util.List;
 
@@ -66,6 +68,11 @@ public interface Storage {
     /** Returns whether the data directory has data that was set aside, or cannot be listed. */
     default boolean hasSetAsideData() {
         return false;
+    }
+
+    /** Completes when no file has data that the written batches have deleted or replaced. */
+    default Future<Void> eraseDeletedData() {
+        return CompletableFuture.completedFuture(null);
     }
 
     /** Returns by how much the store can grow before {@link #isDiskFull}. */

@@ -78,6 +78,10 @@ public final class SavedCopies {
     private final Map<Long, Long> copyIdsByHistoryId = new HashMap<>();
 
     private final Map<Long, RemoteRead> remoteReadsByCopyId = new HashMap<>();
+
+    /** The number of holders of each unreported copy when its handover began. */
+    private final Map<Long, Integer> formerHolderCountsByCopyId = new HashMap<>();
+
     private final DiscardedTails discardedTails = new DiscardedTails();
 
     /** The members whose replicas of a copy count, and how many of them must have each. */
@@ -225,6 +229,28 @@ public final class SavedCopies {
         return !reportedRecords.isEmpty();
     }
 
+    /** Returns whether {@link #handOverUnreportedCopies} has a copy left. */
+    public boolean hasUnreportedCopies() {
+        return unreportedRecords.values().stream().anyMatch(SavedCopies::isListed);
+    }
+
+    /**
+     * Has each retained copy and discarded tail sent to another member, and deletes those that one has received since an earlier
+     * call. No former holder gets a copy back, so two leaving members cannot each rely on the other.
+     */
+    public void handOverUnreportedCopies() {
+        for (SavedCopyRecord record :
+                unreportedRecords.values().stream().filter(SavedCopies::isListed).toList()) {
+            long copyId = record.getCopy().getCopyId();
+            int formerHolderCount = formerHolderCountsByCopyId.computeIfAbsent(copyId, _ -> record.getHolderIdsCount());
+            if (record.getHolderIdsCount() > formerHolderCount || record.getCopy().getPageCount() == 0) {
+                deleteCopy(record);
+            } else {
+                unreplicatedIds.add(copyId);
+            }
+        }
+    }
+
     /** {@code stage} is not {@code REPORTED}. */
     List<SavedCopyRecord> listRecords(SavedCopyRecord.Stage stage) {
         return unreportedRecords.values().stream()
@@ -239,6 +265,7 @@ public final class SavedCopies {
         discardedTails.removeRecord(unreportedRecords.remove(record.getCopy().getCopyId()));
         unreplicatedIds.remove(record.getCopy().getCopyId());
         remoteReadsByCopyId.remove(record.getCopy().getCopyId());
+        formerHolderCountsByCopyId.remove(record.getCopy().getCopyId());
         copyIdsByHistoryId.remove(
                 record.getCopy().getHistoryId(), record.getCopy().getCopyId());
     }

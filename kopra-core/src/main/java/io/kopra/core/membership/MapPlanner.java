@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.model.ClusterVersions;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -510,6 +511,8 @@ final class MapPlanner {
                     && member.getMemberId() != shardMap.getRecoveryMemberId()
                     && observations.isObserved(member.getMemberId())
                     && !observations.hasUncheckedShards(member.getMemberId())
+                    && !(ClusterVersions.getVersion(shardMap) >= ClusterVersions.RELEASE_0_7
+                            && observations.isPreparingRemoval(member.getMemberId()))
                     && IntStream.range(0, shardMap.getShardsCount())
                             .noneMatch(index -> ShardRecords.isKeptBy(
                                             editor.getShard(index), member.getSite(), member.getMemberId())

@@ -1,7 +1,7 @@
 package io.kopra.core.membership;
 
+import io.kopra.core.fork.SavedCopies;
 import io.kopra.api.proto.Member;
-import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
@@ -22,7 +22,6 @@ import io.kopra.core.membership.copy.Resync;
 import io.kopra.core.membership.copy.ShardCleaner;
 import io.kopra.core.membership.copy.ShardCopier;
 import io.kopra.core.membership.startup.LostRowsPolicy;
-import io.kopra.core.membership.startup.Runs;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.AdmissionRequest;
 import io.kopra.core.proto.Call;
@@ -85,6 +84,7 @@ public final class Membership {
     private final InboundStreams streams;
     private final CopySource source;
     private final ShardCleaner cleaner;
+    private final RemovalPreparation removalPreparation;
     private final ReconfigurationAcceptor reconfigurationAcceptor;
     private final ReconfigurationProposer reconfigurationProposer;
 
@@ -112,6 +112,8 @@ public final class Membership {
             ChangeLog changeLog,
             RowFetcher rowFetcher,
             ReplicaSaver saver,
+            SavedCopies savedCopies,
+            Runnable releasePins,
             RecoveredState recovered,
             LongSupplier maxLeaseNanos) {
         this.runtime = runtime;
@@ -134,6 +136,7 @@ public final class Membership {
                 runtime, localVoter, batches, replicas, replicaLog, changeLog, rowFetcher, saver, this::sendMessage);
         HeaderCheckpoints checkpoints = new HeaderCheckpoints(topology, replicas);
         cleaner = new ShardCleaner(context, checkpoints, saver, recovered);
+        removalPreparation = new RemovalPreparation(runtime, topology, batches, cleaner, savedCopies, releasePins);
         copier = new ShardCopier(context, clocks, cleaner, recovered.copiedJoinEpochs());
         streams = rowFetcher.getStreams();
         reconfigurationAcceptor =
@@ -368,23 +371,14 @@ public final class Membership {
             MemberReport.Builder report = MemberReport.newBuilder()
                     .setControllerId(probe.getControllerId())
                     .setHasUncheckedShards(cleaner.hasUncheckedShards())
-                    .setKeepsDataAfterRemoval(keepsDataAfterRemoval())
                     .setIsDiskFull(runtime.isDiskFull())
                     .setStoredBytes(runtime.environment().storage().getStoredBytes())
                     .setFreeBytes(runtime.environment().storage().getFreeBytes())
                     .addAllProcedureNames(topology.getProcedureNames());
             copier.fillReport(report);
+            removalPreparation.advancePreparation(report);
             sendMessage(senderId, Lane.CONTROL, MembershipMessage.newBuilder().setMemberReport(report));
         }
-    }
-
-    /** Reads the disk only in the last step of a removal. */
-    private boolean keepsDataAfterRemoval() {
-        Member member = ShardRecords.findMemberById(topology.getShardMap(), topology.getMemberId());
-        return member != null
-                && member.getState() == MemberState.LEAVING
-                && !cleaner.hasUncheckedShards()
-                && (runtime.environment().storage().hasSetAsideData() || Runs.hasSavedCopies(runtime));
     }
 
     private void sendMessage(int memberId, Lane lane, MembershipMessage.Builder builder) {

@@ -61,6 +61,12 @@ record Observations(
         return report != null && report.getHasUncheckedShards();
     }
 
+    /** Returns whether the member answers, and has yet to finish its {@link RemovalPreparation}. */
+    boolean isPreparingRemoval(int memberId) {
+        MemberReport report = liveReports.get(memberId);
+        return report != null && !report.getIsReadyForRemoval();
+    }
+
     boolean keepsDataAfterRemoval(int memberId) {
         MemberReport report = liveReports.get(memberId);
         return report != null && report.getKeepsDataAfterRemoval();

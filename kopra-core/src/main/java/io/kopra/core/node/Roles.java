@@ -155,7 +155,7 @@ final class Roles {
     private final CurrentReads currentReads;
     private final PlacementPolicy placementPolicy;
     private final ReaderPromotion promotion;
-    private final ReadService reads;
+    final ReadService reads;
     private final WatchService watches;
 
     /** The timeout of a request that names none. */

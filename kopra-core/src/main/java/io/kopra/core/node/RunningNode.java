@@ -157,6 +157,8 @@ final class RunningNode implements Membership.Host {
                 roles.changeLog,
                 roles.rowFetcher,
                 roles.saver,
+                roles.savedCopies,
+                roles.reads::releaseAllPins,
                 recovered,
                 peerRecords::getMaxLeaseNanos);
         rollbackGuard = new RollbackGuard(
@@ -571,7 +573,8 @@ final class RunningNode implements Membership.Host {
             PendingDiscard discard = Runs.createDiscard(runtime, nodeRecord, getShardMap(), shardMap, loss);
             boolean isDrained = discard.getIsRedundant()
                     && !membership.hasUncheckedShards()
-                    && !roles.savedCopies.hasReportedCopies();
+                    && !roles.savedCopies.hasReportedCopies()
+                    && !roles.savedCopies.hasUnreportedCopies();
             if (isDrained || !Runs.comparesBeforeDiscard(runtime)) {
                 Runs.discardData(runtime, discard);
             } else {

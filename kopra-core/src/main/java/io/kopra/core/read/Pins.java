@@ -225,6 +225,10 @@ final class Pins {
                 .forEach(pin -> releasePin(pin.id));
     }
 
+    void releaseAllPins() {
+        List.copyOf(pins.keySet()).forEach(this::releasePin);
+    }
+
     void expirePins() {
         long nowNanos = runtime.getNowNanos();
         pins.entrySet().stream()

@@ -265,6 +265,10 @@ public final class ReadService {
         pins.releaseGroupPins(groupId);
     }
 
+    public void releaseAllPins() {
+        pins.releaseAllPins();
+    }
+
     /** Called once per tick. */
     public void releaseIdleState() {
         pins.expirePins();

@@ -46,6 +46,7 @@ class MapPlannerTest {
     private final Set<String> fullNodeNames = new HashSet<>();
     private final Set<String> namesWithoutSpace = new HashSet<>();
     private final Set<String> setAsideNodeNames = new HashSet<>();
+    private final Set<String> erasingNodeNames = new HashSet<>();
     private final Set<Integer> downIds = new HashSet<>();
     private final Set<Integer> deadIds = new HashSet<>();
     private final Map<Integer, List<Integer>> skippedIds = new HashMap<>();
@@ -424,6 +425,24 @@ class MapPlannerTest {
     }
 
     @Test
+    void runningMemberIsRemovedOnlyAfterItsErasure() {
+        shardMap = shardMap.toBuilder()
+                .setClusterVersion(ClusterVersions.RELEASE_0_7)
+                .build();
+        applyChange(MembershipChange.newBuilder().setDrain("a0"));
+        settleMap();
+        erasingNodeNames.add("a0");
+        applyChange(MembershipChange.newBuilder().setDecommission("a0"));
+
+        IntStream.range(0, 3).forEach(_ -> planOnce(Map.of()));
+        assertThat(shardMap.getMembersList()).extracting(Member::getNodeName).contains("a0");
+
+        downIds.add(listMembers(0).getFirst().getMemberId());
+        planOnce(Map.of());
+        assertThat(shardMap.getRemovedAddressesList()).containsExactly("a0:1");
+    }
+
+    @Test
     void plannedMovesAreBoundedAndStartOnlyInIntactShards() {
         applyChange(MembershipChange.newBuilder().setDrain("a0"));
         listMembers(2).forEach(member -> downIds.add(member.getMemberId()));
@@ -789,6 +808,8 @@ class MapPlannerTest {
                 : stallsBackfills ? countShardsWithRows(member) : countStoredShards(member);
         int capacity = capacitiesInShards.getOrDefault(member.getNodeName(), shardMap.getShardsCount());
         return MemberReport.newBuilder()
+                .setIsReadyForRemoval(
+                        member.getState() == MemberState.LEAVING && !erasingNodeNames.contains(member.getNodeName()))
                 .setKeepsDataAfterRemoval(setAsideNodeNames.contains(member.getNodeName()))
                 .setIsDiskFull(fullNodeNames.contains(member.getNodeName()))
                 .setStoredBytes(shardCount * SHARD_BYTES)

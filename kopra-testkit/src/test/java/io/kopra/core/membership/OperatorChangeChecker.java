@@ -1,5 +1,6 @@
 package io.kopra.core.membership;
 
+import io.kopra.api.proto.MemberState;
 import com.google.common.collect.Sets;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.BackupChange;
@@ -65,7 +66,7 @@ public final class OperatorChangeChecker {
         checkPlans(next, Observations.NONE);
         Map<Integer, MemberReport> reports = next.getMembersList().stream()
                 .filter(member -> member.getMemberId() <= shardMap.getLastMemberId())
-                .collect(Collectors.toMap(Member::getMemberId, _ -> MemberReport.getDefaultInstance()));
+                .collect(Collectors.toMap(Member::getMemberId, member -> MemberReport.newBuilder().setIsReadyForRemoval(member.getState() == MemberState.LEAVING).build()));
         checkPlans(next, new Observations(reports, Set.of(), Set.of(), Map.of(), Map.of(), Map.of()));
     }
 

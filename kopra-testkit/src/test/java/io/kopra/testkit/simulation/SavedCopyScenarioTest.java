@@ -249,6 +249,36 @@ class SavedCopyScenarioTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    void unreportedCopyOutlivesTheRemovalOfItsNode(boolean isRetained) {
+        if (isRetained) {
+            eraseRestoredDisk(false);
+        } else {
+            loseCommitOfRestoredLeader();
+        }
+        forked.includesUnreported = true;
+        List<SavedCopy> copies = listUnreportedCopies(A);
+        assertThat(copies).isNotEmpty();
+        Member newNode = script.cluster.addMachine(A).createMember();
+        assertThat(script.changeMembership(B, MembershipChange.newBuilder().setAdd(newNode)))
+                .isNull();
+        script.awaitSettledMembers();
+
+        script.cluster.markRetiring(script.getMachine(A));
+        assertThat(script.changeMembership(
+                        B,
+                        MembershipChange.newBuilder()
+                                .setDecommission(script.getMachine(A).getName())))
+                .isNull();
+        script.awaitSettledMembers();
+        script.runFor(5 * LEASE_NANOS);
+
+        assertThat(countStoredPages(A)).isZero();
+        assertThat(Stream.of(B, C).flatMap(site -> listUnreportedCopies(site).stream()))
+                .containsAll(copies);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
     void forkIsSavedAlthoughTheRestoredDiskIsErased(boolean restartsSurvivor) {
         eraseRestoredDisk(restartsSurvivor);
 

@@ -89,6 +89,10 @@ public final class DiskDiscard {
                 topology, new ShardTerms(topology, batches, recovered.terms()), nodeRecord.getIncarnation(), runId);
         SavedCopies copies = new SavedCopies(runtime, localVoter, batches, replicas);
         copies.requireReplication();
+        if (discard.getIsRedundant()) {
+            // No set-aside/ will have the retained copies.
+            copies.handOverUnreportedCopies();
+        }
         transfers = new SavedCopyTransfers(runtime, batches, copies, this::getShardMap, ShardRecords.NO_MEMBER);
         checkContext = new ReleaseCheck.Context(
                 runtime,

@@ -258,6 +258,11 @@ public final class ShardCleaner {
         return !hasScannedStore || hasStoredShard || checkedShards.cardinality() < releasedShards.cardinality();
     }
 
+    /** Returns whether a shard that has left this node is not deleted yet. */
+    public boolean hasReleasedShards() {
+        return !releasedShards.isEmpty();
+    }
+
     public void handleReply(Member source, CopyReply reply) {
         ReleaseCheck check = checksByShard.get(reply.getShard());
         if (check != null) {

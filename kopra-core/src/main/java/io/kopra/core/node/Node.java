@@ -94,7 +94,8 @@ public final class Node implements CallHandler {
         runtime = new NodeRuntime(settings, environment);
         connectionPins = new ConnectionPins(
                 runtime.timers(),
-                (call, onResponse) -> getRunningNode().getRoles().submitCall(call, onResponse));
+                (call, onResponse) -> getRunningNode().getRoles().submitCall(call, onResponse),
+ (memberId, connectionIds) -> Objects.requireNonNull(running).announceConnections(memberId, connectionIds));
         RecoveredState state = Recovery.recoverState(environment.storage(), settings.capacity());
         recovered = state;
         procedures = new ActiveProcedures(

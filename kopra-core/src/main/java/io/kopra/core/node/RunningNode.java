@@ -1,5 +1,8 @@
 package io.kopra.core.node;
 
+import io.kopra.core.environment.Lane;
+import io.kopra.core.proto.OpenConnections;
+import java.util.Collection;
 import com.google.common.collect.Lists;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.PrepareErasureRequest;
@@ -241,6 +244,21 @@ final class RunningNode implements Membership.Host {
         generationRequester.advanceRequest();
         membership.runTick();
         peerRecords.saveChanges();
+    }
+
+    /** Tells {@code memberId} which of this node's client connections still use its pins. */
+    void announceConnections(int memberId, Collection<Long> connectionIds) {
+        if (memberId == topology.getMemberId()) {
+            roles.reads.recordOpenConnections(connectionIds);
+        } else if (runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)
+                && topology.findMember(memberId) != null) {
+            messenger.sendToMember(
+                    memberId,
+                    Lane.CONTROL,
+                    NodeMessage.newBuilder()
+                            .setOpenConnections(OpenConnections.newBuilder().addAllConnectionIds(connectionIds))
+                            .build());
+        }
     }
 
     boolean hasCollectedLeftovers() {
@@ -518,6 +536,8 @@ final class RunningNode implements Membership.Host {
             roles.forwarder.handleCall(frame.getSenderMemberId(), message.getForwardedCall(), roles.calls);
         } else if (message.hasForwardedResponse()) {
             roles.forwarder.handleResponse(message.getForwardedResponse());
+        } else if (message.hasOpenConnections()) {
+            roles.reads.recordOpenConnections(message.getOpenConnections().getConnectionIdsList());
         } else if (message.hasMembership()) {
             membership.handleMessage(sender, message.getMembership());
         } else if (message.hasGenerationRequest()) {
@@ -548,6 +568,7 @@ final class RunningNode implements Membership.Host {
                         MEMBERSHIP,
                         GENERATION_REQUEST,
                         FINDING_TRANSFER,
+                        OPEN_CONNECTIONS,
                         KIND_NOT_SET -> {}
             }
         }

@@ -1,5 +1,8 @@
 package io.kopra.core.read;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import java.util.Collection;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ReadRequest;
@@ -20,10 +23,10 @@ import java.util.function.Consumer;
 
 /**
  * Tracks the pins that this node's client connections use. It tells the node that holds each pin, which may be another
- * one, that the client has got the pin, and when the connection closes.
+ * one, that the client has got the pin, that the connection is still open, and when it closes.
  */
 public final class ConnectionPins {
-    /** An older pin is left to its idle timeout. */
+    /** An older pin is left to its timeouts. */
     private static final int MAX_TRACKED_PINS = 16_384;
 
     /** Most transactions end sooner, and need no confirmation. */
@@ -40,9 +43,16 @@ public final class ConnectionPins {
     private final LinkedHashMap<Long, Call> closeNoticesByPinId = new LinkedHashMap<>();
     private final Set<Long> unconfirmedPinIds = new LinkedHashSet<>();
     private final Timers timers;
+    private final BiConsumer<Integer, Collection<Long>> connectionAnnouncer;
     private boolean isConfirmationScheduled;
+    private boolean isAnnouncementScheduled;
 
-    public ConnectionPins(Timers timers, BiConsumer<Call, Consumer<Response>> callHandler) {
+    /** {@code connectionAnnouncer} gets a member's id, and the ids of the open connections that use its pins. */
+    public ConnectionPins(
+            Timers timers,
+            BiConsumer<Call, Consumer<Response>> callHandler,
+            BiConsumer<Integer, Collection<Long>> connectionAnnouncer) {
+        this.connectionAnnouncer = connectionAnnouncer;
         this.timers = timers;
         this.callHandler = callHandler;
     }
@@ -104,6 +114,23 @@ public final class ConnectionPins {
         if (call.getRequest().getRead().getCreatesPin()) {
             scheduleConfirmation(pinId);
         }
+        scheduleAnnouncement();
+    }
+
+    private void scheduleAnnouncement() {
+        if (!isAnnouncementScheduled && !closeNoticesByPinId.isEmpty()) {
+            isAnnouncementScheduled = true;
+            timers.scheduleAfter(Pins.ANNOUNCEMENT_INTERVAL_NANOS, this::announceConnections);
+        }
+    }
+
+    private void announceConnections() {
+        SetMultimap<Integer, Long> connectionIdsByMemberId = LinkedHashMultimap.create();
+        closeNoticesByPinId.forEach(
+                (pinId, notice) -> connectionIdsByMemberId.put(Pins.getPinMemberId(pinId), notice.getConnectionId()));
+        connectionIdsByMemberId.asMap().forEach(connectionAnnouncer);
+        isAnnouncementScheduled = false;
+        scheduleAnnouncement();
     }
 
     private void scheduleConfirmation(long pinId) {

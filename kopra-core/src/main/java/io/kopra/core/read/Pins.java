@@ -1,5 +1,8 @@
 package io.kopra.core.read;
 
+import io.kopra.core.routing.PendingCall;
+import io.kopra.core.model.ClusterVersions;
+import java.util.Set;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
@@ -48,6 +51,15 @@ final class Pins {
     private static final long CONFIRMATION_TIMEOUT_NANOS =
             Duration.ofSeconds(30).toNanos();
 
+    /** How often a node announces its open connections to the holders of their pins. */
+    static final long ANNOUNCEMENT_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /**
+     * A node that stops reports no closed connection. Its last announcement may precede the stop by one interval. The holder counts
+     * intervals and not time, so that its own pause ends no pin.
+     */
+    private static final long MAX_MISSED_ANNOUNCEMENTS = RECONNECT_TIMEOUT_NANOS / ANNOUNCEMENT_INTERVAL_NANOS + 1;
+
     private static final long IDLE_TIMEOUT_NANOS = Duration.ofMinutes(10).toNanos();
     private static final int SMALL_EFFECTS_BYTES = 64 << 10;
     /** A pin id ends with the id of the member that holds the pin, which keeps it when the shard moves away. */
@@ -68,6 +80,10 @@ final class Pins {
         private long confirmationDeadlineNanos = Long.MAX_VALUE;
         /** The connection that used the pin last, or 0 if that one is closed or the node itself did. */
         private long connectionId;
+        /** Whether another node has that connection. */
+        private boolean isForwarded;
+
+        private int missedAnnouncementCount;
         /** The reads in progress, plus one while the pin is in the table. */
         private int referenceCount = 1;
 
@@ -108,6 +124,7 @@ final class Pins {
     private final LinkedHashSet<Long> disconnectedPinIds = new LinkedHashSet<>();
 
     private final MemoryAccount effectsMemory;
+    private long nextAnnouncementCheckNanos = Long.MIN_VALUE;
 
     Pins(NodeRuntime runtime, LocalVoter localVoter) {
         this.runtime = runtime;
@@ -150,7 +167,8 @@ final class Pins {
     }
 
     /** Pins the replica's commit position, and returns the pin's id. */
-    long createPin(Replica replica, Call call) {
+    long createPin(Replica replica, PendingCall pendingCall) {
+        Call call = pendingCall.getCall();
         long pinId = runtime.environment().random().nextLong(1, Long.MAX_VALUE >> MEMBER_BITS) << MEMBER_BITS
                 | localVoter.topology().getMemberId();
         Pin pin = new Pin(
@@ -159,7 +177,7 @@ final class Pins {
                 replica,
                 localVoter.getReadVersion(replica),
                 runtime.environment().storage().acquireSnapshot());
-        assignPin(pin, call.getConnectionId(), IDLE_TIMEOUT_NANOS);
+        assignPinToCaller(pin, pendingCall);
         if (call.getConnectionId() != 0) {
             pin.confirmationDeadlineNanos = runtime.getNowNanos() + CONFIRMATION_TIMEOUT_NANOS;
         }
@@ -175,17 +193,31 @@ final class Pins {
         return pin != null && pin.groupId.equals(groupId) ? pin : null;
     }
 
-    /** Moves the pin to the connection of {@code call}, or records a confirmation or that its connection has closed. */
-    void recordUse(Pin pin, Call call) {
+    /** Moves the pin to the connection of {@code pendingCall}, or records a confirmation or that its connection has closed. */
+    void recordUse(Pin pin, PendingCall pendingCall) {
+        Call call = pendingCall.getCall();
         if (call.getConfirmsPin() && pin.connectionId != call.getConnectionId()) {
             return;
         }
         if (!call.getIsConnectionClosed()) {
-            assignPin(pin, call.getConnectionId(), IDLE_TIMEOUT_NANOS);
+            assignPinToCaller(pin, pendingCall);
         } else if (pin.connectionId == call.getConnectionId()) {
             assignPin(pin, 0, RECONNECT_TIMEOUT_NANOS);
             disconnectedPinIds.add(pin.id);
         }
+    }
+
+    void recordOpenConnections(Set<Long> connectionIds) {
+        for (Pin pin : pins.values()) {
+            if (connectionIds.contains(pin.connectionId)) {
+                pin.missedAnnouncementCount = 0;
+            }
+        }
+    }
+
+    private void assignPinToCaller(Pin pin, PendingCall call) {
+        assignPin(pin, call.getCall().getConnectionId(), IDLE_TIMEOUT_NANOS);
+        pin.isForwarded = call.getOrigin().sender() != null;
     }
 
     private void assignPin(Pin pin, long connectionId, long timeoutNanos) {
@@ -195,6 +227,7 @@ final class Pins {
         }
         disconnectedPinIds.remove(pin.id);
         pin.connectionId = connectionId;
+        pin.missedAnnouncementCount = 0;
         pin.confirmationDeadlineNanos = Long.MAX_VALUE;
         pin.expiryNanos = runtime.getNowNanos() + timeoutNanos;
     }
@@ -231,8 +264,15 @@ final class Pins {
 
     void expirePins() {
         long nowNanos = runtime.getNowNanos();
+        if (nowNanos >= nextAnnouncementCheckNanos && runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)) {
+            nextAnnouncementCheckNanos = nowNanos + ANNOUNCEMENT_INTERVAL_NANOS;
+            pins.values().stream()
+                    .filter(pin -> pin.isForwarded && pin.connectionId != 0)
+                    .forEach(pin -> pin.missedAnnouncementCount++);
+        }
         pins.entrySet().stream()
-                .filter(pin -> pin.getValue().expiryNanos <= nowNanos)
+                .filter(pin -> pin.getValue().expiryNanos <= nowNanos
+                        || pin.getValue().missedAnnouncementCount > MAX_MISSED_ANNOUNCEMENTS)
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::releasePin);

@@ -1,5 +1,7 @@
 package io.kopra.core.read;
 
+import java.util.Set;
+import java.util.Collection;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.KopraException;
@@ -175,7 +177,7 @@ public final class ReadService {
             return false;
         }
         if (read.getCreatesPin()) {
-            response.setPinId(pins.createPin(replica, call.getCall()));
+            response.setPinId(pins.createPin(replica, call));
         }
         if (read.getQueriesCount() == 0) {
             call.sendResponse(response.build());
@@ -216,7 +218,7 @@ public final class ReadService {
         int memberId = Pins.getPinMemberId(read.getPinId());
         Pins.Pin pin = pins.findPin(read.getPinId(), call.getRequest().getGroupId());
         if (pin != null) {
-            pins.recordUse(pin, call.getCall());
+            pins.recordUse(pin, call);
             queryPin(pin, job);
             return;
         }
@@ -263,6 +265,11 @@ public final class ReadService {
     /** Ends the read-only transactions of a group whose rows the scrubber has rejected. */
     public void releaseGroupPins(String groupId) {
         pins.releaseGroupPins(groupId);
+    }
+
+    /** Keeps the pins of these client connections, which another node may have accepted. */
+    public void recordOpenConnections(Collection<Long> connectionIds) {
+        pins.recordOpenConnections(Set.copyOf(connectionIds));
     }
 
     public void releaseAllPins() {

@@ -12,7 +12,6 @@ import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.NodeMessage;
-import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.ScriptedCluster.PendingResponse;
 import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.ArrayList;
@@ -88,17 +87,18 @@ class ReadLimitScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "killed_forwarder_pin_stalls_erasure", failure = "the error of a read of the pin")
     void pinEndsWithTheNodeThatHasForwardedIt() {
-        long pinId = createPins(E, 1, 1).getFirst();
-        assertThat(readPin(pinId).hasError()).isFalse();
+        List<Long> pinIds = createPins(E, 1, 2);
 
         script.getMachine(E).killProcess().run();
-        script.runFor(TimeUnit.SECONDS.toNanos(60));
+        script.runFor(TimeUnit.SECONDS.toNanos(29));
+        assertThat(readPin(pinIds.get(0)).hasError()).isFalse();
+        long laterPinId = createPins(E, 3, 1).getFirst();
+        script.runFor(TimeUnit.SECONDS.toNanos(13));
+        assertThat(readPin(pinIds.get(1)).getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
 
-        assertThat(readPin(pinId).getError().getCode())
-                .as("the error of a read of the pin")
-                .isEqualTo(ErrorCode.POSITION_TOO_OLD);
+        script.runFor(TimeUnit.SECONDS.toNanos(45));
+        assertThat(List.of(pinIds.get(0), laterPinId)).noneMatch(pinId -> readPin(pinId).hasError());
     }
 
     @Test

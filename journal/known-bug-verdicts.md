@@ -49,7 +49,7 @@ A bug's name links to its entry, which has the full argument.
 | [`results_keep_deleted_rows`](bugs/results_keep_deleted_rows.md) | Fix to try | The proof holds for named ids, which are promised their result for ever. Let the sweep expire the generated ids of an idle group |
 | `global_index_keeps_deleted_values` | Fix to try | [Deleting them in the node](bugs/global_index_misses_rows_after_restore.md#why-it-was-undone) failed. But `erase-deleted` is a command, and can delete the entries of deleted groups as the restore command rebuilds them |
 | [`set_aside_keeps_deleted_group`](bugs/set_aside_keeps_deleted_group.md) | Fix to try | The argument holds only for damaged files. A rolled-back disk is readable, and is compared with its peers before it is set aside. Delete its rows once the saved copies are durable and the node is rebuilt |
-| [`erasure_misses_old_disks`](bugs/erasure_misses_old_disks.md) | Fix to try | A limit for disks from before cluster version 3, of which no trace exists. For the rest, record each removed member's address until that node confirms its deletion |
+| [`erasure_misses_old_disks`](bugs/erasure_misses_old_disks.md) | Limit | Only disks from before cluster version 3 remain, and the map has no trace of them |
 | [`deleted_group_id_is_never_erased`](bugs/deleted_group_id_is_never_erased.md) | Fix to try | The proof shows only that a guessed id can be confirmed. Key the remains of a deleted group by a hash of its id, so that no file or backup lists the id |
 | **Crashes, hangs and full disks** | | |
 | [`saturated_peers_stall_catch_up`](bugs/saturated_peers_stall_catch_up.md) | Fix to try | No proof: the live load alone is below the capacity. [A stream that is behind its schedule](bugs/ten_minute_outage_starves_live_traffic.md) yields to no peer. Slow it while its peers refuse live requests, down to the rate that still reduces the backlog |
@@ -124,4 +124,5 @@ An earlier reading had verdicts on these too. Several had been argued to have no
 | [`users_file_edit_bounces_mail`](bugs/users_file_change_is_never_read.md) | `truncated_users_file_bounces_mail` remains |
 | [`wiped_node_uses_one_member`](bugs/wiped_node_uses_one_member.md) | |
 | `manual_names_missing_command` | The manual says `kopra node erase-deleted` |
+| [`killed_forwarder_pin_stalls_erasure`](bugs/killed_forwarder_pin_stalls_erasure.md) | From cluster version 3 |
 | [`forced_start_timeout_rebuilds_both_sides`](bugs/forced_start_timeout_rebuilds_both_sides.md) | |

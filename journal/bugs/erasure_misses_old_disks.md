@@ -1,6 +1,6 @@
 # erasure_misses_old_disks
 
-Fixed for a replaced disk. Two cases stay open.
+Fixed from cluster version 3, also for [a member that stops at its removal](erasure_misses_node_killed_at_removal.md).
 
 **Found by** the author of [reused_address_hides_removed_node](reused_address_hides_removed_node.md).
 
@@ -14,7 +14,6 @@ Fixed for a replaced disk. Two cases stay open.
 
 | Open case | Why |
 |---|---|
-| A disk that was replaced, or whose address was reused, before version 3 | The map has no trace of it, and equals that of a cluster whose removed nodes deleted their data. No fix is possible |
-| A running member that, after its removal, sets its data aside because it has missed maps, or stops before the deletion | The map is committed before the node acts. Not attempted; the node would have to confirm its deletion in a later map |
+| A disk that was replaced, whose address was reused, or whose node stopped at its removal, before version 3 | The map has no trace of it, and equals that of a cluster whose removed nodes deleted their data. No fix is possible |
 
 **Tests.** `MapPlannerTest.mapRecordsTheDiskOfAMemberThatAnEmptyNodeReplaces`. `MapEditorTest.keepsARemovedAddressThatAnotherNodeTakes` stays as an expected failure.

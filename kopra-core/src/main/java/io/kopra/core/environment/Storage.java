@@ -1,9 +1,9 @@
 package io.kopra.core.environment;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import io.kopra.core.proto.WalBatch;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * A write-ahead log in front of an ordered store. After a crash the WAL holds at least every batch that was reported

@@ -239,11 +239,13 @@ public final class SavedCopies {
      * call. No former holder gets a copy back, so two leaving members cannot each rely on the other.
      */
     public void handOverUnreportedCopies() {
-        for (SavedCopyRecord record :
-                unreportedRecords.values().stream().filter(SavedCopies::isListed).toList()) {
+        for (SavedCopyRecord record : unreportedRecords.values().stream()
+                .filter(SavedCopies::isListed)
+                .toList()) {
             long copyId = record.getCopy().getCopyId();
             int formerHolderCount = formerHolderCountsByCopyId.computeIfAbsent(copyId, _ -> record.getHolderIdsCount());
-            if (record.getHolderIdsCount() > formerHolderCount || record.getCopy().getPageCount() == 0) {
+            if (record.getHolderIdsCount() > formerHolderCount
+                    || record.getCopy().getPageCount() == 0) {
                 deleteCopy(record);
             } else {
                 unreplicatedIds.add(copyId);

@@ -1,6 +1,5 @@
 package io.kopra.core.membership;
 
-import io.kopra.core.model.ClusterVersions;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
@@ -8,6 +7,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.MemberLifecycle;
 import io.kopra.core.model.MemberNames;
 import io.kopra.core.model.ProvisionalMaps;

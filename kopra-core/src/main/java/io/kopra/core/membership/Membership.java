@@ -1,6 +1,5 @@
 package io.kopra.core.membership;
 
-import io.kopra.core.fork.SavedCopies;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
@@ -15,6 +14,7 @@ import io.kopra.core.cluster.VoterSet;
 import io.kopra.core.coordinator.ChangeLog;
 import io.kopra.core.environment.Lane;
 import io.kopra.core.fork.ReplicaSaver;
+import io.kopra.core.fork.SavedCopies;
 import io.kopra.core.membership.copy.CopyContext;
 import io.kopra.core.membership.copy.CopySource;
 import io.kopra.core.membership.copy.HeaderCheckpoints;

@@ -95,7 +95,8 @@ public final class Node implements CallHandler {
         connectionPins = new ConnectionPins(
                 runtime.timers(),
                 (call, onResponse) -> getRunningNode().getRoles().submitCall(call, onResponse),
- (memberId, connectionIds) -> Objects.requireNonNull(running).announceConnections(memberId, connectionIds));
+                (memberId, connectionIds) ->
+                        Objects.requireNonNull(running).announceConnections(memberId, connectionIds));
         RecoveredState state = Recovery.recoverState(environment.storage(), settings.capacity());
         recovered = state;
         procedures = new ActiveProcedures(

@@ -2,7 +2,6 @@ package io.kopra.core.read;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
-import java.util.Collection;
 import io.kopra.api.proto.Consistency;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ReadRequest;
@@ -12,6 +11,7 @@ import io.kopra.core.proto.Call;
 import io.kopra.core.runtime.Timers;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

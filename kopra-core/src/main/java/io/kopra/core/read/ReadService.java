@@ -1,7 +1,5 @@
 package io.kopra.core.read;
 
-import java.util.Set;
-import java.util.Collection;
 import com.google.protobuf.ByteString;
 import io.kopra.api.HistoryIds;
 import io.kopra.api.KopraException;
@@ -30,7 +28,9 @@ import io.kopra.core.routing.Forwarder;
 import io.kopra.core.routing.PendingCall;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.transaction.GroupExport;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a read from the local rows if its consistency allows, and otherwise passes it to a site that can. */

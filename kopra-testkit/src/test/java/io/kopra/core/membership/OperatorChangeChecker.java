@@ -1,11 +1,11 @@
 package io.kopra.core.membership;
 
-import io.kopra.api.proto.MemberState;
 import com.google.common.collect.Sets;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.BackupChange;
 import io.kopra.api.proto.LostMembers;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.MemberState;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ProcedureState;
 import io.kopra.api.proto.Replacement;
@@ -66,7 +66,11 @@ public final class OperatorChangeChecker {
         checkPlans(next, Observations.NONE);
         Map<Integer, MemberReport> reports = next.getMembersList().stream()
                 .filter(member -> member.getMemberId() <= shardMap.getLastMemberId())
-                .collect(Collectors.toMap(Member::getMemberId, member -> MemberReport.newBuilder().setIsReadyForRemoval(member.getState() == MemberState.LEAVING).build()));
+                .collect(Collectors.toMap(
+                        Member::getMemberId,
+                        member -> MemberReport.newBuilder()
+                                .setIsReadyForRemoval(member.getState() == MemberState.LEAVING)
+                                .build()));
         checkPlans(next, new Observations(reports, Set.of(), Set.of(), Map.of(), Map.of(), Map.of()));
     }
 

@@ -98,7 +98,8 @@ class ReadLimitScenarioTest {
         assertThat(readPin(pinIds.get(1)).getError().getCode()).isEqualTo(ErrorCode.POSITION_TOO_OLD);
 
         script.runFor(TimeUnit.SECONDS.toNanos(45));
-        assertThat(List.of(pinIds.get(0), laterPinId)).noneMatch(pinId -> readPin(pinId).hasError());
+        assertThat(List.of(pinIds.get(0), laterPinId))
+                .noneMatch(pinId -> readPin(pinId).hasError());
     }
 
     @Test

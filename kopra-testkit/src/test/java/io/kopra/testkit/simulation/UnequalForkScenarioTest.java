@@ -111,6 +111,19 @@ class UnequalForkScenarioTest {
     }
 
     @Test
+    void shorterSideIsSavedAlthoughItsNodeResyncsOnAFullDisk() {
+        Runnable heal = forkAndDemoteShorterSide();
+        Runnable freeDisk = script.getHardware(A).fullDisk.addHold();
+        script.getMachine(A).cutPower().run();
+        heal.run();
+        script.runFor(20 * LEASE_NANOS);
+
+        freeDisk.run();
+
+        assertLostCommitsAreSaved(SavedCopy.Cause.UNVERIFIED_HISTORY);
+    }
+
+    @Test
     void shorterSideIsSavedAlthoughItsDiskFillsDuringTheSave() {
         forkAndDemoteShorterSide().run();
         Runnable resumeWorkers = suspendSaveAfterSkip();

@@ -7,6 +7,7 @@ The verdicts rest on the journal and the manual. No "fix to try" has been built,
 |---|---|
 | Limit | Two runs give every deciding node the same disk and messages, and demand different answers; or every fix would break a promise. A rare trigger or a costly fix is no limit |
 | Attempt failed | A fix was built, and was worse than the bug. That is no proof |
+| Partial attempt | A prototype fixed some cases, and was not released. The entry says why. That is no proof |
 | Fix to try | At least one case of the bug has neither a proof nor a failed attempt of the named fix |
 
 ## Open bugs
@@ -18,13 +19,13 @@ A bug's name links to its entry, which has the full argument.
 | **Lost data** | | |
 | [`restore_empties_group_created_by_read`](bugs/restore_empties_group_created_by_read.md) | Limit | 0.6.0 stored the same bytes for a group that was never written and one whose rows were deleted, and a restore must treat them differently |
 | [`k3_snapshot_with_disk_proof_loses_commit`](bugs/k3_snapshot_with_disk_proof_loses_commit.md) | Limit | The restored machine has the memory, disk and messages of one that was paused at the snapshot, which must vote while the third site is down |
-| [`fork_of_unequal_logs_goes_unnoticed`](bugs/fork_of_unequal_logs_goes_unnoticed.md) | Fix to try | [The proof](unequal-forks.md#logs-of-unequal-length) covers exact detection, but the open cases lose a copy that the node has already decided to save. Store the suspicion and each waiting save, and delay the discard, or save on another node, until the copy is durable |
+| [`fork_of_unequal_logs_goes_unnoticed`](bugs/fork_of_unequal_logs_goes_unnoticed.md) | Attempt failed | A full disk is fixed, by a save on another node. Against a crash, delaying the discard until the copy is durable prolonged an ordinary outage of a 500 MB group from 9 s to 31 s. Storing the suspicion worked in the simulator, and was not released |
 | [`restored_leader_loses_commit_without_report`](bugs/restored_leader_loses_commit_without_report.md) | Limit | Every disk and later message equals those after a leader's crash before its sync, which must not be reported |
 | `both_map_branches_accept_commits` | Limit | The old voters have the same disks and messages as after their own power loss in a partition, where they must serve. [That proof](map-branches.md) holds. A lease from the system shard only moves it to that shard's voters |
 | `recover_ignores_unreachable_replacement` | Limit | The replaced node was down at its replacement, so its disk equals that of a run without one. Every node that knows better is silent, and `recover` must work in that run |
 | `starting_node_believes_cluster_copy` | Limit | The node gets the same frames as from its rebooted cluster, whose removal of it must erase its data. [An attempt](recovery-limits.md) to keep the data broke that erasure |
-| [`upgrade_misses_map_conflict`](bugs/upgrade_misses_map_conflict.md) | Fix to try | The proof holds for unequal versions. Two different maps with one version prove a conflict, and are only never compared. Send the layout hash in the handshake while the map is in branch 0 |
-| `scrubber_keeps_leaders_corrupt_rows` | Fix to try | [The argument](recovery-limits.md#no-fix-is-possible-in-the-present-formats) assumes the present formats. Keep a digest of the rows in the group's state, and let the replica that matches it win |
+| [`upgrade_misses_map_conflict`](bugs/upgrade_misses_map_conflict.md) | Partial attempt | The proof holds for unequal versions. A layout hash in the handshake found equal ones, but not after one more map had committed. It changes the protocol before cluster version 3, and 0.5.0 takes a new branch's version from the clock, so equal ones are improbable |
+| [`scrubber_keeps_leaders_corrupt_rows`](bugs/scrubber_keeps_leaders_corrupt_rows.md) | Attempt failed | A digest of the rows in the group's state kept the intact replica. But a range delete of 500 MB took 9 to 12 s instead of 0.04 s, and overwriting a corrupt row left a digest that no replica matched |
 | `recovery_loses_or_repeats_messages` | Limit | A message that only lost commits had enqueued cannot be recalled, and one that its sender has deleted is on no disk. Preventing repeats [needs unbounded state](recovery-limits.md) in the receiver |
 | `restore_loses_or_repeats_message_effects` | Limit | The restore of a group must undo its later writes, also those of messages, and must leave other groups unchanged. `restore --all` is the consistent form |
 | [`backup_succeeds_on_unmounted_repository`](bugs/backup_succeeds_on_unmounted_repository.md) | Limit | A bare mount point equals a new directory, in which the first backup of a script for 0.6.0 must succeed |
@@ -35,7 +36,7 @@ A bug's name links to its entry, which has the full argument.
 | `replaced_oneof_member_keeps_entry` | Attempt failed | [Reading each entry's row](bugs/oneof_merge_keeps_index_entry.md) made procedures of 0.6.0 exceed the limit on reads |
 | [`lost_map_reverts_procedure_version`](bugs/lost_map_reverts_procedure_version.md) | Limit | Until an informed node returns, the survivors have the disks and messages of a run without the deployment, in which they must serve the older version |
 | [`refused_read_leaves_procedure_state`](bugs/refused_read_leaves_procedure_state.md) | Attempt failed | Discarding the classes at each refused read cut small calls from over 10,000 to 174 in 10 s. Letting the read wait was not built, since it can deadlock with the procedure's own pools |
-| `diverged_rows_are_served` | Fix to try | [The argument](recovery-limits.md#no-fix-is-possible-in-the-present-formats) assumes the present formats. Store the client's checksum with each value, and verify it at each read and export |
+| [`diverged_rows_are_served`](bugs/diverged_rows_are_served.md) | Partial attempt | A client's checksum in the value refused a changed value, and accepted an earlier one. The group's digest detects both, but only by a scan of all rows |
 | `positions_fall_and_repeat` | Limit | A request with only a position has the same bytes for the lost state and for the surviving one. No survivor knows the highest lost position, so no jump avoids a repeat |
 | [`reset_token_reverts_at_isolated_reader`](bugs/reset_token_reverts_at_isolated_reader.md) | Limit | `LeaseGrantor` knows only this node's grants, so without a majority a node cannot know that no reader still serves the old token. A snapshot read must answer without one. Returning the old token instead would hide a real loss from it. The cost is one needless resynchronization |
 | `timer_fires_early_with_one_site` | Limit | A due time is a Unix time, and `WallClocks` has one source. A wrong step forward, and the correction of a clock that was behind, give the same readings; the timer must fire only in the second. Trusting the monotonic clock makes it late by the whole correction, and ends at a restart |

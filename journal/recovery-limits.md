@@ -35,6 +35,6 @@ A row for each firing would be exact, and grow without limit in a group with a r
 | `diverged_rows_are_served` | The client writes y, or it writes x and an error gives A y before the store computes its checksum. A has the same disk and messages, and must answer locally in the first run | After the scrubber's rejection, no read and no open transaction gets those rows |
 
 These two arguments hold only because no entry describes the resulting rows. A digest of the group's rows in its state would decide the first. It would cost a read of each overwritten or deleted row at the leader.
-A client's checksum in each row would catch a changed value in the second, and a Merkle tree a missing or extra row. Each is a new stored format, and none was built.
+A client's checksum in each row would catch a changed value in the second, and a Merkle tree a missing or extra row. Each is a new stored format. Prototypes of [the digest](bugs/scrubber_keeps_leaders_corrupt_rows.md) and [the checksum](bugs/diverged_rows_are_served.md) were built, and not released.
 
 `KnownRecoveryScenarioTest`, `UnadmittedSenderScenarioTest` and `MessageGenerationScenarioTest` show these bugs.

@@ -11,7 +11,19 @@ Fixed where the member ids show the conflict. Otherwise open.
 **Fix.** `last_member_id` never falls within a branch, so a lower version with a higher one proves a conflict. Frames carry only a branch id and a version, so the higher side would never ask for that map.
 The node that sees the proof therefore moves its own map to a new branch. Both sides then report the conflict, and `select-map` ends it.
 
-**Not compared.** Equal versions with different layouts. Nodes of one branch id and version exchange no map, and the layout that is recorded for a migrated provisional map is not that of its base.
+**Not compared.** Equal versions with different layouts. Nodes of one branch id and version exchange no map.
+
+**A prototype for equal versions.** It had two parts: equal versions of branch 0 with different layout hashes contradict each other, and handshakes carry the hash. A node that receives another hash starts a branch.
+In the simulator, one of six nodes was given another map with the cluster's version, and all nodes restarted.
+
+| Restart | Unchanged | First part | Both parts |
+|---|---|---|---|
+| After a power loss, with that node on time or ten leases late | Missed | Conflict | Conflict |
+| After a kill, with that node on time or ten leases late | Missed | Missed | Conflict |
+| After a kill, and that node starts after one more map has committed | Not run | Not run | Missed |
+
+It was not released. The hash would be needed before cluster version 3, in every ordinary upgrade, where a false conflict stops nodes. It has not run on real processes.
+The gain is small: the controller of 0.5.0 takes the version of a provisional or forced map from the clock's milliseconds, so two branches end at one version only by coincidence, or after a snapshot of memory.
 
 **Why the rest has no fix.** In one run a node has missed the maps that followed its own, which moved a shard twice. In the other, another branch has moved it once and used as many versions. 0.5.0 stores the same two maps for both, and in the first the higher one must win.
 

@@ -175,6 +175,7 @@ final class NodeInstance {
         procedures.startRedeployment(
                 lastDeployment,
                 state -> repeatChange(MembershipChange.newBuilder().setSetProcedures(state)));
+        procedures.startJarRepair(monitor::getShardMap);
         procedures.startCleanup();
         reactor.setUrgentSyncCheck(node::hasUrgentSync);
         reactor.start(this::finishIteration);

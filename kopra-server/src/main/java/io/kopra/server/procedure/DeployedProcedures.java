@@ -1,5 +1,6 @@
 package io.kopra.server.procedure;
 
+import io.kopra.api.proto.ShardMap;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class DeployedProcedures implements ProcedureSource, Closeable {
     private static final Logger LOGGER = Logger.getLogger(DeployedProcedures.class.getPackageName());
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+    private static final int JAR_REPAIR_INTERVAL_SECONDS = 5;
 
     /** How long a version stays loaded after it was last active, for the calls that have selected it. */
     private static final Duration REPLACED_RETENTION = Duration.ofSeconds(5);
@@ -114,6 +116,25 @@ public final class DeployedProcedures implements ProcedureSource, Closeable {
         retainedHashes = lastDeployment::getJarHashes;
         var _ = redeployer.scheduleWithFixedDelay(
                 () -> lastDeployment.runStep(this::restoreJars, stateSubmitter), 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** Starts to store the active jars again after a loss of commits. */
+    public void startJarRepair(Supplier<ShardMap> shardMapReader) {
+        JarRepair repair = new JarRepair(shardMapReader, this::restoreJarIfLost);
+        var _ = redeployer.scheduleWithFixedDelay(repair::runStep, 1, JAR_REPAIR_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private void restoreJarIfLost(List<String> jarHashes, String jarHash) throws IOException {
+        Path jar = getVersionDirectory(jarHashes).resolve(jarHash + ".jar");
+        if (JarStore.hasHash(jar, jarHash)) {
+            try (KopraClient client = new KopraClient(clientConfig.get())) {
+                JarStore store = new JarStore(client, READ_TIMEOUT);
+                if (!store.hasAllChunks(jarHash, Files.size(jar))) {
+                    var _ = store.uploadJar(Files.readAllBytes(jar));
+                    LOGGER.warning("Stored a jar again that the cluster had lost: jarHash=" + jarHash);
+                }
+            }
+        }
     }
 
     /** The cluster may have lost the jars too. A jar that this node lacks is read from there. */

@@ -1,5 +1,6 @@
 package io.kopra.server.procedure;
 
+import java.util.stream.LongStream;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -122,6 +123,11 @@ public record JarStore(KopraClient client, Duration requestTimeout) {
             throw new IOException(
                     "Group %s does not hold its jar; deploy that jar again".formatted(getGroupId(jarHash)));
         }
+    }
+
+    boolean hasAllChunks(String jarHash, long jarBytes) {
+        return LongStream.range(0, Math.ceilDiv(jarBytes, CHUNK_BYTES))
+                .allMatch(index -> client.getValue(getGroupId(jarHash), createChunkKey(index), ReadMode.CURRENT, requestTimeout).value() != null);
     }
 
     static boolean hasHash(Path file, String jarHash) throws IOException {

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None in CI: it needs a running JVM whose own files change. The tester's script showed the fix on three nodes.
+**Test.** `ProceduresTest.reportsAnInstallationThatHasChangedBeforeTheDeployment`, in which a JVM changes a jar of its own class path. The tester's script showed the fix on three nodes.

@@ -28,11 +28,16 @@ public final class CutLease implements AutoCloseable {
 
     private final Repository repository;
     private final long runId;
+
+    /** The start of the lease's content. */
+    private final ByteString label;
+
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private final Thread renewer;
     private boolean isDeleted;
 
-    private CutLease(Repository repository, long runId, Duration timeout) {
+    private CutLease(Repository repository, long runId, Duration timeout, String label) {
+        this.label = ByteString.copyFromUtf8(label);
         this.repository = repository;
         this.runId = runId;
         renewer = Thread.ofVirtual().unstarted(() -> {
@@ -43,8 +48,12 @@ public final class CutLease implements AutoCloseable {
     }
 
     public static CutLease acquireLease(Repository repository, long runId, Duration timeout) {
-        CutLease lease = new CutLease(repository, runId, timeout);
-        repository.store().putObject(formatName(runId), generateContent());
+        return acquireLease(repository, runId, timeout, "");
+    }
+
+    static CutLease acquireLease(Repository repository, long runId, Duration timeout, String label) {
+        CutLease lease = new CutLease(repository, runId, timeout, label);
+        repository.store().putObject(formatName(runId), lease.generateContent());
         lease.renewer.start();
         return lease;
     }
@@ -83,7 +92,7 @@ public final class CutLease implements AutoCloseable {
     }
 
     private static boolean isHeld(byte @Nullable [] content) {
-        return content != null && !RELEASED.equals(ByteString.copyFrom(content));
+        return content != null && !ByteString.copyFrom(content).endsWith(RELEASED);
     }
 
     /** Deletes the leases of the cluster's cuts that have ended in {@code state}, which may include this one. */
@@ -112,15 +121,15 @@ public final class CutLease implements AutoCloseable {
         boolean wasInterrupted = Thread.interrupted();
         stopRenewing();
         if (!isDeleted) {
-            runIgnoringFailure(() -> repository.store().putObjectOnce(formatName(runId), RELEASED));
+            runIgnoringFailure(() -> repository.store().putObjectOnce(formatName(runId), label.concat(RELEASED)));
         }
         if (wasInterrupted) {
             Thread.currentThread().interrupt();
         }
     }
 
-    private static ByteString generateContent() {
-        return ByteString.copyFromUtf8(UUID.randomUUID().toString());
+    private ByteString generateContent() {
+        return label.concat(ByteString.copyFromUtf8(UUID.randomUUID().toString()));
     }
 
     private void stopRenewing() {

@@ -3,6 +3,8 @@ package io.kopra.backup.repository;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ObjectStore.ObjectLock;
 import java.io.UncheckedIOException;
@@ -10,10 +12,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Keeps a backup from being deleted under a restore. The command holds a {@link CutLease} whose number derives from the backup's
  * id in its high half, and from what it restores in its low half. It leaves the lease if its run is unfinished, and so may need the backup again.
+ * The lease starts with the cluster's id and {@code cancel_count}, since {@code backup cancel} does not know the repository.
  *
  * <p>A delete holds a lease too, whose low half is 0. Each side writes its own lease and then looks for the other's, so they never both proceed.
  * Each also locks the backup's id marker, which in a directory covers a command that cannot write its lease, or is paused.
@@ -24,18 +28,23 @@ public record RestoreLeases(Repository repository) {
 
     /** Runs {@code restore} without a lease if the repository refuses one, as a read-only one does. */
     public <T> T callWithLease(
-            String backupId, List<String> scope, Consumer<String> progressPrinter, Supplier<T> restore) {
+            String backupId,
+            ShardMap shardMap,
+            List<String> scope,
+            Consumer<String> progressPrinter,
+            Supplier<T> restore) {
+        String label = shardMap.getClusterId() + "\n" + shardMap.getBackup().getCancelCount() + "\n";
         try (ObjectLock _ = lockBackup(backupId, /* isShared= */ true, describeDelete(backupId))) {
-            return callUnderLock(backupId, scope, progressPrinter, restore);
+            return callUnderLock(backupId, label, scope, progressPrinter, restore);
         }
     }
 
     private <T> T callUnderLock(
-            String backupId, List<String> scope, Consumer<String> progressPrinter, Supplier<T> restore) {
+            String backupId, String label, List<String> scope, Consumer<String> progressPrinter, Supplier<T> restore) {
         long leaseId = computeDeleteLeaseId(backupId) | Math.max(1, Integer.toUnsignedLong(hashText(scope.toString())));
         CutLease lease;
         try {
-            lease = CutLease.acquireLease(repository, leaseId, CutLease.TIMEOUT);
+            lease = CutLease.acquireLease(repository, leaseId, CutLease.TIMEOUT, label);
         } catch (UncheckedIOException exception) {
             progressPrinter.accept("Warning: the repository refuses a lease, so do not delete backup %s meanwhile. %s"
                     .formatted(backupId, exception.getMessage()));
@@ -74,7 +83,7 @@ public record RestoreLeases(Repository repository) {
             // it.
         }
         try (ObjectLock _ = lockBackup(backupId, /* isShared= */ false, refusal)) {
-            if (hasLease(backupId)) {
+            if (hasLease(backupId, Set.of())) {
                 throw new BackupException("INVALID_REQUEST", refusal);
             }
             deletion.run();
@@ -94,8 +103,40 @@ public record RestoreLeases(Repository repository) {
     }
 
     /** Returns whether a restore of the backup is running, or has stopped unfinished. */
-    boolean hasLease(String backupId) {
-        return !listLeaseIds(backupId).isEmpty();
+    boolean hasLease(String backupId, Set<Long> ignoredLeaseIds) {
+        return !ignoredLeaseIds.containsAll(listLeaseIds(backupId));
+    }
+
+    /** Returns the leases of the stopped restores that began before a {@code backup cancel} in the cluster of {@code shardMap}. */
+    public Set<Long> findCancelledLeaseIds(ShardMap shardMap, Consumer<String> progressPrinter) {
+        return repository.listNumbers(CutLease.LEASES).stream()
+                .filter(leaseId -> isCancelled(leaseId, shardMap) && hasStopped(leaseId, progressPrinter))
+                .collect(Collectors.toSet());
+    }
+
+    /** Keeps each of {@code leaseIds} that a later restore has taken meanwhile. */
+    public void removeCancelledLeases(Set<Long> leaseIds, ShardMap shardMap) {
+        leaseIds.stream()
+                .filter(leaseId -> isCancelled(leaseId, shardMap))
+                .forEach(leaseId -> repository.store().deleteObject(CutLease.formatName(leaseId)));
+    }
+
+    private boolean isCancelled(long leaseId, ShardMap shardMap) {
+        byte[] content = repository.store().readObject(CutLease.formatName(leaseId));
+        List<String> lines =
+                content == null ? List.of() : new String(content, UTF_8).lines().toList();
+        Integer cancelCount = lines.size() == 3 ? Ints.tryParse(lines.get(1)) : null;
+        return cancelCount != null
+                && lines.getFirst().equals(shardMap.getClusterId())
+                && cancelCount < shardMap.getBackup().getCancelCount();
+    }
+
+    private boolean hasStopped(long leaseId, Consumer<String> progressPrinter) {
+        try {
+            return CutLease.waitUntilStopped(repository, leaseId, CutLease.TIMEOUT, progressPrinter);
+        } catch (BackupException _) {
+            return false;
+        }
     }
 
     /** Removes the leases of the restores that have stopped. Throws {@link BackupException} if one is running. */

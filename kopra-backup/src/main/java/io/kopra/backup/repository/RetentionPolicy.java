@@ -72,7 +72,8 @@ public record RetentionPolicy(int dailyCount, int weeklyCount) {
     }
 
     /** Omits other clusters' backups, and those with an unreadable manifest. Keeps an unfinished backup that may be running, and one that a restore may need. */
-    public Selection selectBackups(Repository repository, String clusterId, Set<String> ownIds) {
+    public Selection selectBackups(
+            Repository repository, String clusterId, Set<String> ownIds, Set<Long> ignoredLeaseIds) {
         Repository.Catalog catalog = repository.readCatalog();
         List<String> keptIds = new ArrayList<>();
         List<String> deletedIds = new ArrayList<>();
@@ -95,7 +96,8 @@ public record RetentionPolicy(int dailyCount, int weeklyCount) {
                 isKept |= days.add(day) && days.size() <= dailyCount;
                 isKept |= weeks.add(day.with(DayOfWeek.MONDAY)) && weeks.size() <= weeklyCount;
             }
-            (isKept || new RestoreLeases(repository).hasLease(backupId) ? keptIds : deletedIds).add(backupId);
+            (isKept || new RestoreLeases(repository).hasLease(backupId, ignoredLeaseIds) ? keptIds : deletedIds)
+                    .add(backupId);
         }
         return new Selection(
                 List.copyOf(keptIds.reversed()),

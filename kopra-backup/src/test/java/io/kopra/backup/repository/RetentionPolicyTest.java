@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.proto.BackupManifest;
+import io.kopra.api.proto.BackupState;
 import io.kopra.api.proto.PackRecord;
 import io.kopra.api.proto.PartitionIndex;
 import io.kopra.api.proto.RepositoryLocation;
@@ -37,7 +38,7 @@ class RetentionPolicyTest {
         }
 
         RetentionPolicy.Selection selection = new RetentionPolicy(dailyCount, weeklyCount)
-                .selectBackups(repository, "own", repository.readCatalog().ids());
+                .selectBackups(repository, "own", repository.readCatalog().ids(), Set.of());
 
         assertThat(selection.keptBackupIds())
                 .allMatch(backupId -> backupId.contains("-235900-"))
@@ -55,22 +56,59 @@ class RetentionPolicyTest {
         String backupId = restored.getBackupId();
         RestoreLeases leases = new RestoreLeases(repository);
         Supplier<List<String>> listDeletedIds = () -> new RetentionPolicy(1, 0)
-                .selectBackups(repository, "own", repository.readCatalog().ids())
+                .selectBackups(repository, "own", repository.readCatalog().ids(), Set.of())
                 .deletedBackupIds();
         Supplier<String> failingRestore = () -> {
             throw new BackupException("UNAVAILABLE", "injected");
         };
 
-        assertThat(leases.callWithLease(backupId, List.of("group"), _ -> {}, listDeletedIds))
+        assertThat(leases.callWithLease(backupId, createShardMap("own", 0), List.of("group"), _ -> {}, listDeletedIds))
                 .isEmpty();
         assertThat(listDeletedIds.get()).containsExactly(backupId);
-        assertThatThrownBy(() -> leases.callWithLease(backupId, List.of("group"), _ -> {}, failingRestore))
+        assertThatThrownBy(() -> leases.callWithLease(
+                        backupId, createShardMap("own", 0), List.of("group"), _ -> {}, failingRestore))
                 .hasMessage("injected");
-        assertThat(leases.callWithLease(backupId, List.of("other group"), _ -> {}, listDeletedIds))
+        assertThat(leases.callWithLease(
+                        backupId, createShardMap("own", 0), List.of("other group"), _ -> {}, listDeletedIds))
                 .isEmpty();
         assertThat(listDeletedIds.get()).isEmpty();
         leases.removeStoppedLeases(backupId, _ -> {});
         assertThat(listDeletedIds.get()).containsExactly(backupId);
+    }
+
+    @Test
+    void cancelEndsOnlyTheLeasesOfEarlierRestoresInItsCluster() {
+        BackupManifest restored = startBackup("own", "01T00:00");
+        repository.finishBackup(restored);
+        repository.finishBackup(startBackup("own", "01T01:00"));
+        String backupId = restored.getBackupId();
+        RestoreLeases leases = new RestoreLeases(repository);
+        assertThatThrownBy(() ->
+                        leases.callWithLease(backupId, createShardMap("own", 1), List.of("group"), _ -> {}, () -> {
+                            throw new BackupException("UNAVAILABLE", "injected");
+                        }))
+                .hasMessage("injected");
+        assertThat(leases.findCancelledLeaseIds(createShardMap("own", 1), _ -> {}))
+                .isEmpty();
+        assertThat(leases.findCancelledLeaseIds(createShardMap("other", 2), _ -> {}))
+                .isEmpty();
+
+        Set<Long> leaseIds = leases.findCancelledLeaseIds(createShardMap("own", 2), _ -> {});
+
+        assertThat(new RetentionPolicy(1, 0)
+                        .selectBackups(
+                                repository, "own", repository.readCatalog().ids(), leaseIds)
+                        .deletedBackupIds())
+                .containsExactly(backupId);
+        leases.removeCancelledLeases(leaseIds, createShardMap("own", 2));
+        assertThat(leases.hasLease(backupId, Set.of())).isFalse();
+    }
+
+    private static ShardMap createShardMap(String clusterId, int cancelCount) {
+        return ShardMap.newBuilder()
+                .setClusterId(clusterId)
+                .setBackup(BackupState.newBuilder().setCancelCount(cancelCount))
+                .build();
     }
 
     @Test
@@ -87,7 +125,7 @@ class RetentionPolicyTest {
 
         assertThat(new RetentionPolicy(1, 0)
                         .selectBackups(
-                                repository, "own", repository.readCatalog().ids()))
+                                repository, "own", repository.readCatalog().ids(), Set.of()))
                 .isEqualTo(new RetentionPolicy.Selection(
                         List.of(latest.getBackupId(), runningId), List.of(stoppedId), List.of()));
     }
@@ -111,7 +149,7 @@ class RetentionPolicyTest {
 
         Set<String> ownIds = BackupLineage.listOwnIds(repository, repository.readCatalog(), shardMap.build());
 
-        assertThat(new RetentionPolicy(1, 0).selectBackups(repository, "own", ownIds))
+        assertThat(new RetentionPolicy(1, 0).selectBackups(repository, "own", ownIds, Set.of()))
                 .isEqualTo(new RetentionPolicy.Selection(
                         List.of(ids.get(2)), List.of(ids.get(0)), List.of(ids.get(1), ids.get(3))));
         assertThat(BackupLineage.listOwnIds(
@@ -158,7 +196,8 @@ class RetentionPolicyTest {
                 () -> new BackupDeleter(repository).deleteBackups(List.of(backupId), leases::runWithoutRestore);
 
         // The delete has passed its first check when the restore starts.
-        assertThatThrownBy(() -> leases.callWithLease(backupId, List.of("group"), _ -> {}, delete))
+        assertThatThrownBy(() ->
+                        leases.callWithLease(backupId, createShardMap("own", 0), List.of("group"), _ -> {}, delete))
                 .hasMessageContaining("has started");
         leases.removeStoppedLeases(backupId, _ -> {});
 
@@ -168,6 +207,7 @@ class RetentionPolicyTest {
                 backupId,
                 () -> assertThatThrownBy(() -> leases.callWithLease(
                                 backupId,
+                                createShardMap("own", 0),
                                 List.of("group"),
                                 _ -> repository.putMarker(Repository.DELETED + "/" + backupId),
                                 () -> restoredIds.add(backupId)))
@@ -202,7 +242,7 @@ class RetentionPolicyTest {
                 .deleteBackups(List.of(backupId), new RestoreLeases(repository)::runWithoutRestore);
 
         assertThat(catchThrowable(() -> new RestoreLeases(readOnlyRepository)
-                        .callWithLease(backupId, List.of("group"), _ -> {}, delete)))
+                        .callWithLease(backupId, createShardMap("own", 0), List.of("group"), _ -> {}, delete)))
                 .as("the deletion during the restore")
                 .isInstanceOf(BackupException.class);
         assertThat(repository.hasBackup(backupId)).isTrue();

@@ -16,6 +16,7 @@ import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
 import io.kopra.client.AdminClient;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -60,11 +61,14 @@ final class BackupPruneCommand implements KopraCommand {
                         "Deleted nothing, because the cluster's restore may need any backup; finish or cancel it");
             }
             String clusterId = shardMap.getClusterId();
+            RestoreLeases leases = new RestoreLeases(repository);
+            Set<Long> cancelledLeaseIds = leases.findCancelledLeaseIds(shardMap, terminal::printProgress);
             RetentionPolicy.Selection selection = new RetentionPolicy(dailyCount, weeklyCount)
                     .selectBackups(
                             repository,
                             clusterId,
-                            BackupLineage.listOwnIds(repository, repository.readCatalog(), shardMap));
+                            BackupLineage.listOwnIds(repository, repository.readCatalog(), shardMap),
+                            cancelledLeaseIds);
             if (selection.keptBackupIds().isEmpty()) {
                 throw new BackupException(
                         "NOT_FOUND",
@@ -74,6 +78,9 @@ final class BackupPruneCommand implements KopraCommand {
             if (!selection.unknownBackupIds().isEmpty()) {
                 terminal.printProgress(
                         "Skipping the backups of which the cluster has no record: " + selection.unknownBackupIds());
+            }
+            if (!isDryRun) {
+                leases.removeCancelledLeases(cancelledLeaseIds, shardMap);
             }
             List<String> deletedIds = selection.deletedBackupIds();
             JsonObject json = Json.convertToObject(selection);
@@ -87,8 +94,7 @@ final class BackupPruneCommand implements KopraCommand {
             return isDryRun
                     ? CommandResult.createSuccess(json, "Would delete " + subject)
                     : BackupCommand.describeDeletion(
-                            new BackupDeleter(repository)
-                                    .deleteBackups(deletedIds, new RestoreLeases(repository)::runWithoutRestore),
+                            new BackupDeleter(repository).deleteBackups(deletedIds, leases::runWithoutRestore),
                             json,
                             subject);
         }

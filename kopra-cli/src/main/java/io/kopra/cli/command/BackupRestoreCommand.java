@@ -6,6 +6,7 @@ import com.google.gson.JsonObject;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Timer;
 import io.kopra.backup.BackupRestorer;
 import io.kopra.backup.ClusterControl;
@@ -124,7 +125,11 @@ final class BackupRestoreCommand implements KopraCommand {
                             .formatted(describeBackup(backup), runId));
             if (groupId == null) {
                 BackupRestorer.ClusterResult result = protectBackup(
-                        repository, backup, clusterId, terminal, () -> restorer.restoreCluster(runId, otherGroups));
+                        repository,
+                        backup,
+                        control.getShardMap(),
+                        terminal,
+                        () -> restorer.restoreCluster(runId, otherGroups));
                 return createResult(
                         backup,
                         runId,
@@ -139,7 +144,11 @@ final class BackupRestoreCommand implements KopraCommand {
             String target = Objects.requireNonNullElse(targetGroupId, groupId);
             String source = groupId;
             BackupRestorer.GroupResult result = protectBackup(
-                    repository, backup, clusterId, terminal, () -> restorer.restoreGroup(runId, source, target));
+                    repository,
+                    backup,
+                    control.getShardMap(),
+                    terminal,
+                    () -> restorer.restoreGroup(runId, source, target));
             boolean hasTimers =
                     client.listTimers(target, KeyRanges.ALL_KEYS, options.connection.getTimeout()).timers().stream()
                             .anyMatch(Timer::getIsSuspended);
@@ -177,14 +186,16 @@ final class BackupRestoreCommand implements KopraCommand {
     }
 
     private <T> T protectBackup(
-            Repository repository, Backup backup, String clusterId, Terminal terminal, Supplier<T> restore) {
+            Repository repository, Backup backup, ShardMap shardMap, Terminal terminal, Supplier<T> restore) {
+        String clusterId = shardMap.getClusterId();
         List<String> scope = groupId == null
                 ? List.of(clusterId)
                 : List.of(clusterId, groupId, Objects.requireNonNullElse(targetGroupId, groupId));
         return options.file != null
                 ? restore.get()
                 : new RestoreLeases(repository)
-                        .callWithLease(backup.getManifest().getBackupId(), scope, terminal::printProgress, restore);
+                        .callWithLease(
+                                backup.getManifest().getBackupId(), shardMap, scope, terminal::printProgress, restore);
     }
 
     /** Takes no earlier backup in place of an unknown one, which is the right one if the cluster's disks were rolled back. */

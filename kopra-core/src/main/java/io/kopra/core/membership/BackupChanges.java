@@ -80,6 +80,12 @@ final class BackupChanges {
                 if (state.getIsRestoring()) {
                     next.setIsRestoring(false).clearRestoreRunId();
                 }
+                // A restore that cancels itself has a run id. A repeated request does not count again.
+                if (change.getRunId() == 0
+                        && change.getObservedState().getCancelCount() == state.getCancelCount()
+                        && shardMap.getClusterVersion() >= ClusterVersions.RELEASE_0_7) {
+                    next.setCancelCount(state.getCancelCount() + 1);
+                }
             }
             case READ -> {}
             case UNRECOGNIZED -> requireTrue(false, "Unknown kind of backup change: " + change.getKindValue());

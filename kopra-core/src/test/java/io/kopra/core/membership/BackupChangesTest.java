@@ -11,6 +11,7 @@ import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
+import io.kopra.core.model.ClusterVersions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +105,23 @@ class BackupChangesTest {
         assertThatThrownBy(() -> applyChange(Kind.FINISH_RESTORE, 1)).hasMessageContaining("node recover");
         applyChange(Kind.START_RESTORE, 1);
         assertThat(shardMap.getBackup().getGeneration()).isGreaterThan(generation);
+    }
+
+    @Test
+    void cancelCountsOnceAndOnlyFromClusterVersion3() {
+        shardMap = shardMap.toBuilder()
+                .setClusterVersion(ClusterVersions.RELEASE_0_7 - 1)
+                .build();
+        applyChange(Kind.CANCEL, 0);
+        assertThat(shardMap.getBackup().getCancelCount()).isZero();
+        shardMap = shardMap.toBuilder()
+                .setClusterVersion(ClusterVersions.RELEASE_0_7)
+                .build();
+
+        BackupChange cancel = applyChange(Kind.CANCEL, 0);
+
+        assertThat(BackupChanges.applyChange(shardMap, cancel).getBackup().getCancelCount())
+                .isOne();
     }
 
     @Test

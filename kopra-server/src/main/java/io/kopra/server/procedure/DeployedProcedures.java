@@ -1,6 +1,5 @@
 package io.kopra.server.procedure;
 
-import io.kopra.api.proto.ShardMap;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -10,6 +9,7 @@ import io.kopra.api.ProcedureVersions;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.ProcedureState;
 import io.kopra.api.proto.ProcedureVersion;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.client.ClientConfig;
 import io.kopra.client.KopraClient;
 import io.kopra.core.transaction.ProcedureSource;

@@ -1,6 +1,5 @@
 package io.kopra.server.procedure;
 
-import java.util.stream.LongStream;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.LongStream;
 
 /** The deployed jars in the cluster. Each has its own group, whose rows are its chunks by index. One more group lists their hashes. */
 public record JarStore(KopraClient client, Duration requestTimeout) {
@@ -127,7 +127,10 @@ public record JarStore(KopraClient client, Duration requestTimeout) {
 
     boolean hasAllChunks(String jarHash, long jarBytes) {
         return LongStream.range(0, Math.ceilDiv(jarBytes, CHUNK_BYTES))
-                .allMatch(index -> client.getValue(getGroupId(jarHash), createChunkKey(index), ReadMode.CURRENT, requestTimeout).value() != null);
+                .allMatch(index ->
+                        client.getValue(getGroupId(jarHash), createChunkKey(index), ReadMode.CURRENT, requestTimeout)
+                                        .value()
+                                != null);
     }
 
     static boolean hasHash(Path file, String jarHash) throws IOException {

@@ -1,5 +1,6 @@
 package io.kopra.server.procedure;
 
+import static io.kopra.server.Fixtures.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,10 +12,13 @@ import io.kopra.api.Procedure;
 import io.kopra.api.Transaction;
 import io.kopra.core.transaction.ProcedureAbortedException;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.BufferedReader;
+import java.io.File;
 import java.io.IOException;
 import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -125,6 +129,46 @@ public class ProceduresTest {
         IsolatedRunner laterRunner = new IsolatedRunner(settings);
         laterRunner.checkSharedProcess(installation);
         assertThat(laterRunner.findProblem().orElseThrow()).contains("cannot start a child process");
+    }
+
+    /** Starts as a node does, changes a jar of its own class path, and only then loads a version of the procedures. */
+    static final class LateDeploymentMain {
+        private LateDeploymentMain() {}
+
+        public static void main(String[] arguments) throws Exception {
+            Installation.preloadJdkFiles();
+            Files.setLastModifiedTime(Path.of(arguments[0]), FileTime.fromMillis(1000));
+            IsolatedRunner runner = new IsolatedRunner(new ChildProcess.Settings(List.of(), Duration.ofSeconds(1), 64));
+            try {
+                runner.startSupervision();
+                waitUntil(
+                        "the runner reports a problem",
+                        () -> runner.findProblem().isPresent());
+                System.out.println(runner.findProblem().orElseThrow());
+            } finally {
+                runner.stopProcesses();
+            }
+        }
+    }
+
+    @Test
+    void reportsAnInstallationThatHasChangedBeforeTheDeployment() throws Exception {
+        Path jar = writeJar(directory, Echo.class.getName());
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-XX:TieredStopAtLevel=1",
+                        "-cp",
+                        System.getProperty("java.class.path") + File.pathSeparator + jar,
+                        LateDeploymentMain.class.getName(),
+                        jar.toString())
+                .redirectErrorStream(true)
+                .start();
+        try (BufferedReader output = process.inputReader()) {
+            assertThat(output.readAllAsString()).contains(jar + " was replaced or deleted");
+        } finally {
+            process.destroyForcibly();
+        }
     }
 
     @Test

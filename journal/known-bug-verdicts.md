@@ -70,7 +70,7 @@ A bug's name links to its entry, which has the full argument.
 | [`stored_abandoned_cycle_never_rebuilt`](bugs/stored_abandoned_cycle_never_rebuilt.md) | Fix to try | Removing the members of the cycle failed. A member can instead save its vacant shards through `ReleaseCheck`, delete them, and copy them again |
 | `blocked_procedures_hold_write_permits` | Limit | The permits stand for memory that the calls really hold, so lending them exhausts the heap. `WritePipeline.abandonIfOverdue` releases them at the procedure timeout, which bounds each delay |
 | [`late_cancellation_keeps_pin`](bugs/late_cancellation_keeps_pin.md) | Limit | For a client of the present API, the node gets the same bytes whether the response was delivered or discarded. Pin ids that the client chooses would help only clients that adopt them |
-| [`other_cluster_at_seed_denies_clients`](bugs/other_cluster_at_seed_denies_clients.md) | Fix to try | A limit only if no seed of the right cluster answers. Ask all seeds, and refuse to start if they name different clusters without a majority. Generated client files can also name the cluster |
+| [`other_cluster_at_seed_denies_clients`](bugs/other_cluster_at_seed_denies_clients.md) | Attempt failed | A vote of the seeds made every new client connect to all of them, and wait for a majority or for 1 s. A cluster id in the client's file was not built: it is a new setting, and `deploy render` runs before the id exists |
 | **The mail server** | | |
 | `undeclared_rollback_reuses_uids` | Limit | With snapshots of memory, all disks and processes are in a state that they once had, and IMAP sends no token. For disks alone, a new UIDVALIDITY at each new shard generation would do, but every power loss would then break the promise that UIDs last |
 | [`uid_validity_repeats_after_rollback`](bugs/uid_validity_repeats_after_rollback.md) | Limit | No input of the renewal depends on the lost value, which a faster clock can have made any later second |
@@ -126,4 +126,5 @@ An earlier reading had verdicts on these too. Several had been argued to have no
 | [`wiped_node_uses_one_member`](bugs/wiped_node_uses_one_member.md) | |
 | `manual_names_missing_command` | The manual says `kopra node erase-deleted` |
 | [`killed_forwarder_pin_stalls_erasure`](bugs/killed_forwarder_pin_stalls_erasure.md) | From cluster version 3 |
+| [`erasure_misses_node_killed_at_removal`](bugs/erasure_misses_node_killed_at_removal.md) | From cluster version 3. `erasure_misses_old_disks` remains |
 | [`forced_start_timeout_rebuilds_both_sides`](bugs/forced_start_timeout_rebuilds_both_sides.md) | |

@@ -3,6 +3,7 @@ package io.kopra.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
@@ -37,6 +38,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -409,13 +411,24 @@ class RoutingTest extends FakeClusterFixture {
         nodes.forEach(node -> node.shardMap = node.shardMap.toBuilder()
                 .setClusterId(node.equals(home) ? "other" : "own")
                 .build());
-        home.handler = new FakeGroup()::executeRequest;
+        FakeGroup otherGroup = new FakeGroup();
+        List<Request> executedRequests = new CopyOnWriteArrayList<>();
+        home.handler = request -> {
+            // A node refuses a batch that names another cluster.
+            if (Iterables.getLast(home.clusterIds).equals("own")) {
+                Response.Builder refusal = createError(ErrorCode.PERMISSION_DENIED).toBuilder();
+                refusal.getErrorBuilder().setIsFromOtherCluster(true);
+                return refusal.build();
+            }
+            executedRequests.add(request);
+            return otherGroup.executeRequest(request);
+        };
         client.close();
         client = new KopraClient(config);
 
         assertThat(commitEmptyWrite(TIMEOUT)).isInstanceOf(Committed.class);
 
-        assertThat(home.requests).as("the commits at the other cluster").noneMatch(Request::hasCommit);
+        assertThat(executedRequests).as("the commits at the other cluster").noneMatch(Request::hasCommit);
     }
 
     @Test

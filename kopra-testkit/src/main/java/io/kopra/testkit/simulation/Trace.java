@@ -82,6 +82,9 @@ final class Trace implements ClusterObserver {
         for (GroupRecord record : RecordCodec.readRecords(records)) {
             printMessage(record.getGroupId(), "%s syncs batch %d".formatted(machine, sequence), record);
         }
+        if (records.getDroppedShardsCount() > 0) {
+            onNotice("%s drops shards %s".formatted(machine, records.getDroppedShardsList()));
+        }
     }
 
     @Override

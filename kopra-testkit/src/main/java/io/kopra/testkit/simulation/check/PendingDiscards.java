@@ -1,12 +1,15 @@
 package io.kopra.testkit.simulation.check;
 
 import com.google.common.collect.Maps;
+import io.kopra.core.model.Placements;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.Placement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +30,14 @@ final class PendingDiscards {
      * {@code limits} are from before a fault destroyed the rows at {@code rowsNode}.
      *
      * @param survivingRows by member id, the rows that the fault has left, and that no pending discard has dropped
+     * @param releasedGeneration the shard's generation in the process's map, if that had already released its copy
      */
-    private record Permit(int memberId, Limits limits, HistoryNode rowsNode, Map<Integer, HistoryNode> survivingRows) {
+    private record Permit(
+            int memberId,
+            Limits limits,
+            HistoryNode rowsNode,
+            Map<Integer, HistoryNode> survivingRows,
+            @Nullable Long releasedGeneration) {
         boolean coversNode(HistoryNode node) {
             return node.isPrefixOf(rowsNode) && survivingRows.values().stream().noneMatch(node::isPrefixOf);
         }
@@ -73,11 +82,14 @@ final class PendingDiscards {
         permits.removeIf(permit -> permit.memberId == memberId);
     }
 
-    void recordDestroyedRows(HistoryNode rowsNode, Map<Integer, VoterImage> replicasAfter) {
+    /** {@code releasedGenerations} has the running members whose maps assign them no copy, with the shard's generation in each. */
+    void recordDestroyedRows(
+            HistoryNode rowsNode, Map<Integer, VoterImage> replicasAfter, Map<Integer, Long> releasedGenerations) {
+        releasedGenerations.keySet().forEach(memberId -> raiseLimits(memberId, new Limits(0, 0, 0)));
         Map<Integer, HistoryNode> survivingRows = new HashMap<>(Maps.transformValues(
                 Maps.filterValues(replicasAfter, replica -> replica.hasRows), replica -> replica.committedNode));
-        limitsByMemberId.forEach(
-                (memberId, limits) -> permits.add(new Permit(memberId, limits, rowsNode, survivingRows)));
+        limitsByMemberId.forEach((memberId, limits) ->
+                permits.add(new Permit(memberId, limits, rowsNode, survivingRows, releasedGenerations.get(memberId))));
     }
 
     /**
@@ -105,12 +117,40 @@ final class PendingDiscards {
         return node -> matchingPermits.stream().anyMatch(permit -> permit.coversNode(node));
     }
 
-    /** Like {@link #recordDiscard}, for the release of the member's whole replica, with its shard or with its disk. */
-    Predicate<HistoryNode> recordRelease(int memberId, long commitPosition, boolean isProcessStopped) {
+    /** Like {@link #recordDiscard}, for a drop of rows without a skip. A site drops them once its demotion is stable. */
+    @Nullable
+    Predicate<HistoryNode> recordRowsDrop(int memberId, int site, VoterImage replica) {
+        Placement placement = replica.committedNode.state.getPlacement();
+        long demotionPosition = placement.getReplicaChangePosition();
+        if (Placements.isRowSite(placement, site) || demotionPosition == 0) {
+            return null;
+        }
+        List<Permit> matchingPermits = permits.stream()
+                .filter(permit -> permit.memberId == memberId
+                        && demotionPosition <= permit.limits.stablePosition
+                        && demotionPosition <= permit.rowsNode.position)
+                .toList();
+        matchingPermits.forEach(permit -> permit.survivingRows.remove(memberId));
+        return matchingPermits.isEmpty()
+                ? null
+                : node -> matchingPermits.stream().anyMatch(permit -> permit.coversNode(node));
+    }
+
+    /**
+     * Like {@link #recordDiscard}, for the release of the member's whole replica, with its shard or with its disk. The map alone
+     * releases a stable replica that no site has missed, unless the shard's {@code releasedGeneration} has changed since the fault.
+     */
+    Predicate<HistoryNode> recordRelease(
+            int memberId, VoterImage replica, boolean isProcessStopped, @Nullable Long releasedGeneration) {
+        boolean needsNoComparison = releasedGeneration != null
+                && replica.stablePosition == replica.commitPosition
+                && replica.committedNode.state.getAbsentSites() == 0;
         List<Permit> matchingPermits = (isProcessStopped ? stoppedPermits : permits)
                 .stream()
-                        .filter(permit ->
-                                permit.memberId == memberId && commitPosition <= permit.limits.comparedPosition)
+                        .filter(permit -> permit.memberId == memberId
+                                && (replica.commitPosition <= permit.limits.comparedPosition
+                                        || (needsNoComparison
+                                                && Objects.equals(releasedGeneration, permit.releasedGeneration))))
                         .toList();
         matchingPermits.forEach(permit -> permit.survivingRows.remove(memberId));
         return node -> matchingPermits.stream().anyMatch(permit -> permit.coversNode(node));

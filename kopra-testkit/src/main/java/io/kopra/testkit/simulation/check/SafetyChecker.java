@@ -63,6 +63,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Routes everything that leaves a node to the checks of its group. */
 public final class SafetyChecker implements ClusterObserver, SimulatedClient.OutcomeListener {
@@ -169,7 +170,12 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                 excuseReleasedMaps(memberId);
             }
             for (GroupChecks checks : listChecks(shard)) {
-                excusePendingRelease(checks, memberId, checks.consensus.collectReplicas(), false);
+                excusePendingRelease(
+                        checks,
+                        memberId,
+                        checks.consensus.collectReplicas(),
+                        false,
+                        findReleasedGeneration(memberId, shard));
                 checks.consensus.saveImage(memberId, sequence);
                 checks.consensus.dropVoter(memberId);
             }
@@ -179,7 +185,9 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     private void checkDurableRecord(int memberId, long sequence, GroupRecord record) {
         GroupChecks checks = getChecks(record.getGroupId());
         checks.consensus.saveImage(memberId, sequence);
-        Predicate<HistoryNode> isExcused = checks.pendingDiscards.recordDiscard(memberId, record);
+        Predicate<HistoryNode> isExcused = record.getDropsRows() && !record.hasSkip() && !record.hasInstalledState()
+                ? recordRowsDrop(checks, memberId)
+                : checks.pendingDiscards.recordDiscard(memberId, record);
         List<VoterImage> replicasBefore = isExcused == null
                 ? List.of()
                 : checks.consensus.listReplicas().stream()
@@ -191,14 +199,51 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         }
     }
 
+    private @Nullable Predicate<HistoryNode> recordRowsDrop(GroupChecks checks, int memberId) {
+        VoterImage replica = checks.consensus.collectReplicas().get(memberId);
+        Machine machine = machinesByDiskId.get(memberId);
+        return replica == null || machine == null
+                ? null
+                : checks.pendingDiscards.recordRowsDrop(memberId, machine.getSite(), replica);
+    }
+
+    /** Returns the generation of {@code shard} in the member's last synced map, or null if that map assigns it a copy. */
+    private @Nullable Long findReleasedGeneration(int memberId, int shard) {
+        Machine machine = machinesByDiskId.get(memberId);
+        NavigableMap<Long, ShardMap> maps = durableMaps.get(memberId);
+        if (machine == null || maps == null || maps.isEmpty()) {
+            return null;
+        }
+        Shard record = maps.lastEntry().getValue().getShards(shard);
+        return ShardRecords.isKeptBy(record, machine.getSite(), memberId) || ShardRecords.isLearner(record, memberId)
+                ? null
+                : ShardRecords.getGeneration(record);
+    }
+
+    /** Returns {@link #findReleasedGeneration} for each running member that has one. */
+    private Map<Integer, Long> collectReleasedGenerations(String groupId) {
+        Map<Integer, Long> generations = new HashMap<>();
+        machinesByDiskId.forEach((memberId, machine) -> {
+            Long generation = findReleasedGeneration(memberId, Shards.computeShard(groupId, epochsByShard.size()));
+            if (generation != null && machine.isRunning()) {
+                generations.put(memberId, generation);
+            }
+        });
+        return generations;
+    }
+
     private static void excusePendingRelease(
-            GroupChecks checks, int memberId, Map<Integer, VoterImage> replicas, boolean isProcessStopped) {
+            GroupChecks checks,
+            int memberId,
+            Map<Integer, VoterImage> replicas,
+            boolean isProcessStopped,
+            @Nullable Long releasedGeneration) {
         VoterImage released = replicas.get(memberId);
         if (released != null) {
             checks.discards.recordDestruction(
                     replicas.values(),
                     Maps.filterKeys(replicas, id -> id != memberId).values(),
-                    checks.pendingDiscards.recordRelease(memberId, released.commitPosition, isProcessStopped));
+                    checks.pendingDiscards.recordRelease(memberId, released, isProcessStopped, releasedGeneration));
         }
     }
 
@@ -323,7 +368,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             recordDestruction(memberId, Maps.filterKeys(replicasBefore, ShardRecords::isSystemGroup));
         }
         replicasBefore.forEach(
-                (groupId, replicas) -> excusePendingRelease(getChecks(groupId), memberId, replicas, true));
+                (groupId, replicas) -> excusePendingRelease(getChecks(groupId), memberId, replicas, true, null));
         savedCopies.removeCopies(memberId);
         if (cause == WipeCause.DELETION) {
             replicasBefore.forEach((groupId, replicas) -> getChecks(groupId)
@@ -347,7 +392,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             Map<Integer, VoterImage> replicasAfter = checks.consensus.collectReplicas();
             VoterImage changed = replicas.get(memberId);
             if (changed != null && changed.hasRows && !changed.equals(replicasAfter.get(memberId))) {
-                checks.pendingDiscards.recordDestroyedRows(changed.committedNode, replicasAfter);
+                checks.pendingDiscards.recordDestroyedRows(
+                        changed.committedNode, replicasAfter, collectReleasedGenerations(groupId));
             }
             if (countsAllDisks && !ShardRecords.isSystemGroup(groupId)) {
                 checks.discards.recordDestruction(
@@ -357,6 +403,8 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                                 : DiscardChecker.removeTails(replicasAfter.values()));
                 return;
             }
+            // The exemptions below must not hide the destruction of an entry that needs a member which they omit.
+            checks.discards.recordDestruction(replicas.values(), replicasAfter.values());
             Shard record = getEpochs(groupId).getAdoptedRecord(memberId);
             Predicate<Integer> isCounted = id ->
                     id == memberId || ShardRecords.streamCopySourceIds(record).anyMatch(id::equals);

@@ -116,6 +116,10 @@ public final class Machine {
         return procedureLoads;
     }
 
+    public boolean isRunning() {
+        return process != null;
+    }
+
     public Hardware getHardware() {
         return hardware;
     }

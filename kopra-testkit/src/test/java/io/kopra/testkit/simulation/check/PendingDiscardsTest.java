@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kopra.core.proto.Entry;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupRecord;
+import io.kopra.core.proto.GroupState;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,6 +16,9 @@ import org.junit.jupiter.api.Test;
 class PendingDiscardsTest {
     private static final int LEARNER_ID = 2;
     private static final int WITNESS_ID = 3;
+    private static final int HOLDER_ID = 4;
+    private static final int DEMOTED_SITE = 2;
+    private static final long GENERATION = 7;
 
     private final HistoryNode root = new HistoryTree(_ -> {}).getRoot();
     private final HistoryNode first = createNode(root);
@@ -31,7 +35,7 @@ class PendingDiscardsTest {
                         .setStablePosition(2)
                         .build());
         VoterImage learner = new VoterImage("learner", first);
-        discards.recordDestroyedRows(second, Map.of(LEARNER_ID, learner));
+        discards.recordDestroyedRows(second, Map.of(LEARNER_ID, learner), Map.of());
     }
 
     @Test
@@ -47,6 +51,74 @@ class PendingDiscardsTest {
         assertThat(discards.recordDiscard(LEARNER_ID, drop.build())).isNotNull();
 
         assertThat(recordTrim()).accepts(first, second);
+    }
+
+    /** Seed 96001288. */
+    @Test
+    void excusesTheDropOfRowsWhoseDemotionWasStableBeforeTheFault() {
+        VoterImage demoted = destroyOtherRows(2, Map.of());
+
+        assertThat(discards.recordRowsDrop(HOLDER_ID, DEMOTED_SITE, demoted)).accepts(first, demoted.committedNode);
+    }
+
+    @Test
+    void excusesNoDropOfRowsOnALaterNotice() {
+        VoterImage demoted = destroyOtherRows(1, Map.of());
+        discards.recordStablePosition(HOLDER_ID, 2);
+
+        assertThat(discards.recordRowsDrop(HOLDER_ID, DEMOTED_SITE, demoted)).isNull();
+    }
+
+    @Test
+    void excusesNoDropOfRowsByAFullSiteOrByALaterProcess() {
+        VoterImage demoted = destroyOtherRows(2, Map.of());
+        assertThat(discards.recordRowsDrop(HOLDER_ID, 0, demoted)).isNull();
+
+        discards.recordStop(HOLDER_ID);
+
+        assertThat(discards.recordRowsDrop(HOLDER_ID, DEMOTED_SITE, demoted)).isNull();
+    }
+
+    /** Seed 95012944. */
+    @Test
+    void excusesTheReleaseThatAMapHadDecidedBeforeTheFault() {
+        VoterImage released = destroyOtherRows(0, Map.of(HOLDER_ID, GENERATION));
+
+        assertThat(discards.recordRelease(HOLDER_ID, released, false, GENERATION))
+                .accepts(first);
+    }
+
+    @Test
+    void excusesNoReleaseThatALaterMapHasDecided() {
+        VoterImage released = destroyOtherRows(2, Map.of());
+
+        assertThat(discards.recordRelease(HOLDER_ID, released, false, GENERATION))
+                .rejects(first);
+    }
+
+    @Test
+    void excusesNoUncomparedReleaseInALaterGenerationOrOfRetainedEntries() {
+        VoterImage released = destroyOtherRows(0, Map.of(HOLDER_ID, GENERATION));
+        assertThat(discards.recordRelease(HOLDER_ID, released, false, GENERATION + 1))
+                .rejects(first);
+
+        released.stablePosition = 1;
+
+        assertThat(discards.recordRelease(HOLDER_ID, released, false, GENERATION))
+                .rejects(first);
+    }
+
+    /** Returns the only replica whose rows survive another fault. Its entry at position 2 demotes {@link #DEMOTED_SITE}. */
+    private VoterImage destroyOtherRows(long receivedStablePosition, Map<Integer, Long> releasedGenerations) {
+        GroupState.Builder state = GroupState.newBuilder();
+        state.getPlacementBuilder().setFullSites(0b011).setReplicaChangePosition(2);
+        HistoryNode demotion = new HistoryNode(first, 2, Entry.getDefaultInstance(), state.build(), first.ballot, 0);
+        VoterImage holder = new VoterImage("holder", demotion);
+        holder.commitPosition = 2;
+        holder.stablePosition = 2;
+        discards.recordStablePosition(HOLDER_ID, receivedStablePosition);
+        discards.recordDestroyedRows(demotion, Map.of(HOLDER_ID, holder), releasedGenerations);
+        return holder;
     }
 
     private Predicate<HistoryNode> recordTrim() {

@@ -1,7 +1,10 @@
 package io.kopra.core.catchup;
 
+import io.kopra.api.HistoryIds;
 import io.kopra.core.cluster.Peer;
 import io.kopra.core.cluster.VoterSet;
+import io.kopra.core.model.ClusterVersions;
+import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.Placements;
 import io.kopra.core.model.SiteSets;
 import io.kopra.core.proto.CatchUpMessage;
@@ -18,7 +21,6 @@ import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
-import java.util.function.ObjLongConsumer;
 
 /**
  * Applies a page of a {@link LogStream}, and retires its entries at every voter. It asks the other full replicas for their
@@ -47,6 +49,15 @@ public final class LogPageApplier {
         long getStablePosition() {
             return unreportedSites == 0 ? lowestAppliedPosition : 0;
         }
+
+        /** {@code position} is not before the log. */
+        long findHistoryId(long position) {
+            long index = position - log.getFirstPosition();
+            return index < log.getEntriesCount()
+                    ? HistoryChain.getHistoryId(
+                            position, log.getEntries((int) index).getState())
+                    : HistoryIds.NONE;
+        }
     }
 
     private record AppliedLog(PendingLog pending, Replica replica) {}
@@ -70,7 +81,7 @@ public final class LogPageApplier {
     private final BatchWriter batches;
     private final ReplicaCache replicas;
     private final ReplicaLog replicaLog;
-    private final ObjLongConsumer<Replica> entryRetirer;
+    private final EntryRetirer entryRetirer;
     private final CatchUpQueries queries;
 
     public LogPageApplier(
@@ -79,7 +90,7 @@ public final class LogPageApplier {
             BatchWriter batches,
             ReplicaCache replicas,
             ReplicaLog replicaLog,
-            ObjLongConsumer<Replica> entryRetirer,
+            EntryRetirer entryRetirer,
             CatchUpQueries queries) {
         this.runtime = runtime;
         this.localVoter = localVoter;
@@ -188,8 +199,12 @@ public final class LogPageApplier {
             replica.removePin();
             long stablePosition = applied.pending().getStablePosition();
             if (stablePosition >= applied.pending().log.getFirstPosition() && isInEpoch(replica, page.slice)) {
-                entryRetirer.accept(replica, stablePosition);
+                long historyId = applied.pending().findHistoryId(stablePosition);
+                entryRetirer.retireEntries(replica, stablePosition, historyId);
                 notice.addGroupIds(replica.getGroupId()).addPositions(stablePosition);
+                if (runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)) {
+                    notice.addHistoryIds(historyId);
+                }
             }
         }
         if (notice.getGroupIdsCount() > 0) {

@@ -1,5 +1,6 @@
 package io.kopra.core.catchup;
 
+import io.kopra.api.HistoryIds;
 import io.kopra.api.Limits;
 import io.kopra.api.Shards;
 import io.kopra.core.cluster.Messenger;
@@ -11,13 +12,11 @@ import io.kopra.core.environment.Lane;
 import io.kopra.core.proto.CatchUpMessage;
 import io.kopra.core.proto.GroupPositions;
 import io.kopra.core.proto.NodeMessage;
-import io.kopra.core.replica.Replica;
 import io.kopra.core.replica.ReplicaCache;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.runtime.NodeRuntime;
 import io.kopra.core.wire.Compression;
 import java.util.function.Function;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 
 /** The peer's side of a {@link LogStream}. Workers answer the queries from the store, and load no replica. */
@@ -26,14 +25,14 @@ public final class LogStreamSource {
     private final Topology topology;
     private final Messenger messenger;
     private final ReplicaCache replicas;
-    private final ObjLongConsumer<Replica> entryRetirer;
+    private final EntryRetirer entryRetirer;
 
     public LogStreamSource(
             NodeRuntime runtime,
             Topology topology,
             Messenger messenger,
             ReplicaCache replicas,
-            ObjLongConsumer<Replica> entryRetirer) {
+            EntryRetirer entryRetirer) {
         this.runtime = runtime;
         this.topology = topology;
         this.messenger = messenger;
@@ -112,10 +111,11 @@ public final class LogStreamSource {
     public void handleStableNotice(long shardMapVersion, GroupPositions notice) {
         for (int index = 0; index < notice.getGroupIdsCount() && !replicas.isBacklogged(); index++) {
             long stablePosition = notice.getPositions(index);
+            long historyId = index < notice.getHistoryIdsCount() ? notice.getHistoryIds(index) : HistoryIds.NONE;
             replicas.withReplica(notice.getGroupIds(index), replica -> {
                 VoterSet voters = topology.findVotersIfVoting(replica.getShard());
                 if (voters != null && shardMapVersion >= voters.getEpoch()) {
-                    entryRetirer.accept(replica, stablePosition);
+                    entryRetirer.retireEntries(replica, stablePosition, historyId);
                     replicas.updateWorkIndex(replica);
                 }
             });

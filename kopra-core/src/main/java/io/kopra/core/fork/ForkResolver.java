@@ -3,6 +3,7 @@ package io.kopra.core.fork;
 import io.kopra.api.HistoryIds;
 import io.kopra.core.model.Ballots;
 import io.kopra.core.model.ClusterVersions;
+import io.kopra.core.model.HistoryChain;
 import io.kopra.core.model.HistoryPoints;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.model.SiteSets;
@@ -144,9 +145,23 @@ public final class ForkResolver {
         return false;
     }
 
-    /** Returns whether the replica may trim for a catch-up stream's {@code notice}. The witness's own query replaces a dropped one. */
-    public boolean admitStreamNotice(Replica replica, StableNotice notice) {
-        return !isRetainingWitness(replica) || !mayFollowRecovery(replica, notice);
+    /**
+     * Returns whether the replica may trim for a catch-up stream's {@code notice}. A witness must have {@code historyId} at the
+     * stable position, which shows that its committed entries are of the same history. Its own query replaces a dropped notice.
+     */
+    public boolean admitStreamNotice(Replica replica, StableNotice notice, long historyId) {
+        if (!isRetainingWitness(replica)) {
+            return true;
+        }
+        // Earlier releases send no history id.
+        if (!runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)) {
+            return !mayFollowRecovery(replica, notice);
+        }
+        long position = notice.stablePosition();
+        return position >= replica.getCommitPosition()
+                && position <= replica.getLastPosition()
+                && !replica.hasConflictingTail()
+                && HistoryChain.getHistoryId(position, replica.getStateAt(position)) == historyId;
     }
 
     /**

@@ -7,6 +7,7 @@ import io.kopra.core.catchup.Backfiller;
 import io.kopra.core.catchup.BackgroundRepair;
 import io.kopra.core.catchup.BulkPacer;
 import io.kopra.core.catchup.CatchUpQueries;
+import io.kopra.core.catchup.EntryRetirer;
 import io.kopra.core.catchup.LiveLatency;
 import io.kopra.core.catchup.LogPageApplier;
 import io.kopra.core.catchup.LogStream;
@@ -95,7 +96,6 @@ import io.kopra.core.wire.StableNotice;
 import io.kopra.core.write.WritePipeline;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 
 /** The protocol roles of a running node, wired together, and the dispatch of group messages and ticks to them. */
 final class Roles {
@@ -317,9 +317,9 @@ final class Roles {
         promotion = new ReaderPromotion(runtime, localVoter, leaderChoice, placementPolicy, this::submitCall);
         fullDiskBypass = new FullDiskBypass(runtime, localVoter, replicas, retention, this::submitCall);
         standby = detector.getStandby();
-        ObjLongConsumer<Replica> entryRetirer = (replica, stablePosition) -> {
+        EntryRetirer entryRetirer = (replica, stablePosition, historyId) -> {
             StableNotice notice = new StableNotice(replica.getGroupId(), stablePosition, 0, null);
-            if (forkResolver.admitStreamNotice(replica, notice)) {
+            if (forkResolver.admitStreamNotice(replica, notice, historyId)) {
                 retention.handleStableNotice(replica, notice);
             }
         };

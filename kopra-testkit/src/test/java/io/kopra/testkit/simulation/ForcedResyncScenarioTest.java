@@ -14,6 +14,7 @@ import io.kopra.api.proto.SavedCopy;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.GroupState;
+import io.kopra.core.proto.NodeMessage;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.wire.Applied;
 import io.kopra.core.wire.RecordCodec;
@@ -185,6 +186,69 @@ class ForcedResyncScenarioTest {
         assertThat(forked.listReportedCopies()).extracting(SavedCopy::getCause).contains(SavedCopy.Cause.FORK);
     }
 
+    /** Seeds 95005107 and 95014041. The lost entries have made the witness C a full site, and only B lists their stable position. */
+    @Test
+    void promotedWitnessSavesItsEntriesBeforeASkipThatNoRowsCover() {
+        LossScript losses = startWithFullSites(3, A, B);
+        ScriptedCluster script = losses.script();
+        ForkedCluster forked = new ForkedCluster(script);
+        script.cluster.getNetwork().setRoundTrip(B, C, ROUND_TRIP_NANOS / 9);
+        Runnable restoreRows = backUpSites(losses, A);
+        Runnable restartFullSite = script.getMachine(B).killProcess();
+        script.runFor(2 * LEASE_NANOS);
+        forked.commitWrite(GROUP_ID, A);
+        script.runFor(LEASE_NANOS);
+        Runnable restoreEntries = backUpSites(losses, C);
+        restartFullSite.run();
+        script.runFor(3 * LEASE_NANOS);
+        forked.commitPlacement(GROUP_ID, A, List.of(A, C));
+        commitStableWrite(losses);
+
+        restoreRows.run();
+        restoreEntries.run();
+        rebootAndForce(losses, A, C);
+
+        losses.repairAndAuditCluster();
+        assertThat(forked.readSavedActionIds(GROUP_ID))
+                .contains(forked.commits.getFirst().actionId());
+    }
+
+    /** The full sites have recovered the group when the witness D starts. Its nearest source is the witness E, which has not. */
+    @Test
+    void witnessSavesItsEntriesIfOnlyRecoveredRowsAreListed() {
+        LossScript losses = startWithFullSites(5, A, B, C);
+        ScriptedCluster script = losses.script();
+        ForkedCluster forked = new ForkedCluster(script);
+        script.cluster.getNetwork().setRoundTrip(D, E, ROUND_TRIP_NANOS / 9);
+        Runnable restoreFullSites = backUpSites(losses, A, B, C);
+        Runnable restartFullSite = script.getMachine(C).killProcess();
+        script.runFor(2 * LEASE_NANOS);
+        forked.commitWrite(GROUP_ID, A);
+        script.runFor(LEASE_NANOS);
+        script.addRule(transmission -> transmission.dropNodeMessages(NodeMessage.KindCase.CATCH_UP));
+        Runnable deliverToD = dropGroupMessages(script, D);
+        restartFullSite.run();
+        script.commitWrite(A);
+        script.runFor(3 * LEASE_NANOS);
+        losses.rebootMachines(List.of(script.getMachine(E)));
+        Runnable deliverToE = dropGroupMessages(script, E);
+
+        restoreFullSites.run();
+        rebootAndForce(losses, A, B, C);
+        script.runFor(10 * LEASE_NANOS);
+        Runnable restartWitness = script.getMachine(D).cutPower();
+        script.commitWrite(A);
+        script.runFor(2 * LEASE_NANOS);
+        restartWitness.run();
+        script.runUntil(script.getMachine(D)::hasSyncWatermark);
+        deliverToD.run();
+        deliverToE.run();
+
+        losses.repairAndAuditCluster();
+        assertThat(forked.readSavedActionIds(GROUP_ID))
+                .contains(forked.commits.getFirst().actionId());
+    }
+
     /** Seed 91003656. A map has given up the skipped a1, whose backfill needs the forced node. The skipped a2 has returned. */
     @Test
     void forcedStartIsWithdrawnIfABackfillNeedsItsNodeAndTheSkippedMembersReturn() {
@@ -301,6 +365,11 @@ class ForcedResyncScenarioTest {
         ScriptedCluster script = losses.script();
         script.commitWrite(A);
         losses.rebootMachines(script.cluster.getMachines());
+    }
+
+    private static Runnable dropGroupMessages(ScriptedCluster script, int receiverSite) {
+        return script.dropMessages(
+                sent -> sent.body().groupId().equals(GROUP_ID) && sent.receiverSite() == receiverSite);
     }
 
     private static Runnable backUpSites(LossScript losses, Integer... sites) {

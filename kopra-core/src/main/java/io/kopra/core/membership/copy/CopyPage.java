@@ -448,7 +448,7 @@ final class CopyPage {
             };
         }
         compareGroup(group);
-        return hasAllGroups && retainsLastEntries(group) && !runtime.isDiskFull()
+        return hasAllGroups && hasAllSources && retainsLastEntries(group) && !runtime.isDiskFull()
                 ? () -> skipToStablePosition(group)
                 : null;
     }
@@ -765,17 +765,24 @@ final class CopyPage {
                 && group.findRows(group.getStablePosition()) == NO_SOURCE;
     }
 
-    /** Returns whether a resync must skip past committed entries that this witness retains, and that no source has as rows. */
+    /** Returns whether a resync must skip past committed entries that this witness retains, and that no listing shows as rows. */
     private boolean retainsLastEntries(Group group) {
         Replica replica = group.getReplica();
         return isResync
-                && hasAllSources
                 && !replica.hasRows()
                 && replica.getStablePosition() < replica.getCommitPosition()
                 && replica.getCommitPosition() < group.getStablePosition()
                 && group.findRows(replica.getCommitPosition()) == NO_SOURCE
-                && !mustHoldRows(group)
+                && !awaitsRows(group)
                 && !ShardRecords.isSystemGroup(replica.getGroupId());
+    }
+
+    /** Returns whether a replica that must hold rows, of which no source has current ones, pulls nothing in this listing. */
+    private boolean awaitsRows(Group group) {
+        return keepsLastRows
+                && mustHoldRows(group)
+                && !isLeftToBackfill(group)
+                && !(group.isLost && getPolicy(group) == LostRowsPolicy.GIVE_UP);
     }
 
     /** Takes the skip now, so that a repeated listing makes no second copy. */
@@ -858,11 +865,15 @@ final class CopyPage {
         return topology.getShardMap().getShards(replica.getShard()).getIsRecovering();
     }
 
+    /** Prefers a source that has a later recovery, since only a skip with its state saves the writes that it has given up. */
     private static int findHigherLog(Group group) {
         Replica replica = group.getReplica();
         LogId logEnd = replica.getLogEnd();
-        return group.findSource(
-                header -> header.getCommitPosition() > replica.getCommitPosition() || isLogHigher(header, logEnd));
+        Predicate<GroupHeader> isHigher =
+                header -> header.getCommitPosition() > replica.getCommitPosition() || isLogHigher(header, logEnd);
+        int index = group.findSource(
+                isHigher.and(header -> HistoryPoints.hasLaterRecovery(header.getState(), replica.getState())));
+        return index == NO_SOURCE ? group.findSource(isHigher) : index;
     }
 
     private boolean lacksRows(Group group) {

@@ -25,6 +25,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,9 @@ public final class ShardCleaner {
     private final Map<Integer, ReleaseCheck> checksByShard = new TreeMap<>();
     /** The released shards that may be deleted. */
     private final BitSet checkedShards = new BitSet();
+
+    /** By shard, its generation at the start of its last check. A later one may have lost what that check has omitted or found. */
+    private final Map<Integer, Long> checkedGenerations = new HashMap<>();
 
     /** The shards that may have data here. */
     private final BitSet occupiedShards = new BitSet();
@@ -132,6 +136,7 @@ public final class ShardCleaner {
             releasedShards.set(shard, !isStored && !isKept && occupiedShards.get(shard));
         }
         checkedShards.and(releasedShards);
+        checkedGenerations.keySet().stream().filter(this::isCheckOutdated).forEach(checkedShards::clear);
         checksByShard.keySet().removeIf(shard -> !releasedShards.get(shard));
         if (removedMemberCount != shardMap.getLastMemberId() - shardMap.getMembersCount()) {
             removedMemberCount = shardMap.getLastMemberId() - shardMap.getMembersCount();
@@ -236,21 +241,28 @@ public final class ShardCleaner {
     private void startChecks() {
         releasedShards.stream().filter(shard -> !checkedShards.get(shard)).forEach(shard -> {
             boolean isLearned = learnedGenerations.containsKey(shard);
+            long generation = ShardRecords.getGeneration(topology.getShardMap().getShards(shard));
             if (isLearned && (isUsable(shard) || !Runs.comparesBeforeDiscard(runtime))) {
+                checkedGenerations.put(shard, generation);
                 checkedShards.set(shard);
-            } else if (checksByShard.size() < ReleaseCheck.MAX_CHECKS) {
-                long generation =
-                        ShardRecords.getGeneration(topology.getShardMap().getShards(shard));
+            } else if (checksByShard.size() < ReleaseCheck.MAX_CHECKS && !checksByShard.containsKey(shard)) {
+                checkedGenerations.put(shard, generation);
                 boolean comparesAllGroups = isLearned || sourceGenerations.getOrDefault(shard, 0L) != generation;
-                checksByShard.computeIfAbsent(shard, _ -> new ReleaseCheck(checkContext, shard, comparesAllGroups));
+                checksByShard.put(shard, new ReleaseCheck(checkContext, shard, comparesAllGroups));
             }
         });
     }
 
     private void finishCheck(int shard) {
-        if (checksByShard.remove(shard) != null) {
+        if (checksByShard.remove(shard) != null && !isCheckOutdated(shard)) {
             checkedShards.set(shard);
         }
+    }
+
+    private boolean isCheckOutdated(int shard) {
+        return !Objects.equals(
+                checkedGenerations.get(shard),
+                ShardRecords.getGeneration(topology.getShardMap().getShards(shard)));
     }
 
     /** Returns whether this node has a shard, or has yet to compare one that has left it with the voters. */

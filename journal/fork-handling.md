@@ -31,6 +31,7 @@ Every control message carries its sender's position, id and outages, and one gat
 | An accept | Its entries must follow the committed one. Otherwise the voter raises its promise, and the leader's election compares the histories |
 | A stable notice, or an empty accept of another ballot | A witness with retained entries ignores it until it has compared with the sender |
 | A page of the log stream | The group is left out, and its voters are probed |
+| A stable notice of the log stream | A witness with retained entries ignores it unless its log has the history id that the notice names |
 | A shard copy | The joiner ignores the sources of other histories. Waiting for them would need new messages, and could block a recovery |
 | An idle group | A change list that names an accept of a site that this replica saw absent starts a probe. So do retained entries that cannot become stable although the absent site is back |
 

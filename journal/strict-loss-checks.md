@@ -115,10 +115,15 @@ Any change of the protocol redraws the seeds. Each was traced on its own build, 
 | 52181 | [recovery_joiners_wait_for_each_other](bugs/recovery_joiners_wait_for_each_other.md), by its script |
 | 92001501 | [recovery_executor_removes_itself](bugs/recovery_executor_removes_itself.md) |
 | 91003656 | [forced_node_blocks_backfill](bugs/forced_node_blocks_backfill.md), by its script |
+| 95005107, 95014041 | [promoted_witness_skips_last_entries](bugs/promoted_witness_skips_last_entries.md) |
 
 | Seeds | Error of the checks | Rule now |
 |---|---|---|
 | 82016422, 82008557, 91000426, 92000108, 93002290, 94001350 | A node discarded its copy just after a fault, on a holder's word from before it. No node can tell that run from one in which the discard came first, and that one passes | `PendingDiscards` excuses a trim, a drop or a release that the same process could have decided before the fault, for only the entries in the destroyed rows |
+| 96001288 | A demoted site synced the drop of its rows 0.4 ms after a rollback, on a notice from before it. That rule knew only drops with a skip | It also covers a site whose demotion was stable in a notice from before the fault |
+| 95012944 | A former voter had finished its release check before the fault, and synced the deletion after it. A stable group needs no reply in that check | It also covers such a group, if the process had saved the releasing map before the fault, and the generation is unchanged. Otherwise see [release_check_outlives_recovery](bugs/release_check_outlives_recovery.md) |
+| 97100195 | A witness trimmed on a notice that was in flight when both full sites were wiped | A delivered stable position counts as from before the fault if its sender had sent it to that process by then |
+| 95009175 | An entry of the system group needed one voter's rows and another's log. The rollback of the first restored a map in which the second was a joiner, so no fault was charged with the entry | A fault always excuses what no disk can rebuild after it |
 | 82003250 | A former voter deleted the last rows of the system group. The exemption for members that are no sources had used a rolled-back map | Its release excuses that group's entries from before the last loss |
 | 91002153 | A skipped member's entry replaced an announced one in the system group, whose map all members had saved | Permitted after a forced start, if the next map descends from the replaced one |
 | 82005335 | Grants to a joiner's erased incarnation counted for its repetition | Grants end when their holder's disk loses batches |

@@ -1,6 +1,8 @@
 package io.kopra.testkit.simulation.check;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Table;
 import io.kopra.core.model.Placements;
 import io.kopra.core.proto.GroupHeader;
 import io.kopra.core.proto.GroupRecord;
@@ -30,6 +32,7 @@ final class PendingDiscards {
      * {@code limits} are from before a fault destroyed the rows at {@code rowsNode}.
      *
      * @param survivingRows by member id, the rows that the fault has left, and that no pending discard has dropped
+     * @param sentStablePositions by sender, what may have been in flight to the process
      * @param releasedGeneration the shard's generation in the process's map, if that had already released its copy
      */
     private record Permit(
@@ -37,7 +40,12 @@ final class PendingDiscards {
             Limits limits,
             HistoryNode rowsNode,
             Map<Integer, HistoryNode> survivingRows,
+            Map<Integer, Long> sentStablePositions,
             @Nullable Long releasedGeneration) {
+        Permit replaceLimits(Limits newLimits) {
+            return new Permit(memberId, newLimits, rowsNode, survivingRows, sentStablePositions, releasedGeneration);
+        }
+
         boolean coversNode(HistoryNode node) {
             return node.isPrefixOf(rowsNode) && survivingRows.values().stream().noneMatch(node::isPrefixOf);
         }
@@ -46,11 +54,30 @@ final class PendingDiscards {
     private final Map<Integer, Limits> limitsByMemberId = new HashMap<>();
     private final List<Permit> permits = new ArrayList<>();
 
+    /** By receiver and sender, the highest stable position that was sent to a running process. */
+    private final Table<Integer, Integer, Long> sentStablePositions = HashBasedTable.create();
+
     /** Those of each member's last stopped process. A node discards its disk after that stop. */
     private final List<Permit> stoppedPermits = new ArrayList<>();
 
     void recordStablePosition(int receiverId, long stablePosition) {
         raiseLimits(receiverId, new Limits(stablePosition, 0, 0));
+    }
+
+    void recordSentStablePosition(int senderId, int receiverId, long stablePosition) {
+        raiseLimits(receiverId, new Limits(0, 0, 0));
+        sentStablePositions.row(receiverId).merge(senderId, stablePosition, Math::max);
+    }
+
+    /** Like {@link #recordStablePosition}. A position that was sent before a fault could have arrived before it. */
+    void recordDeliveredStablePosition(int senderId, int receiverId, long stablePosition) {
+        recordStablePosition(receiverId, stablePosition);
+        permits.replaceAll(permit -> permit.memberId == receiverId
+                        && stablePosition > permit.limits.stablePosition
+                        && stablePosition <= permit.sentStablePositions.getOrDefault(senderId, 0L)
+                ? permit.replaceLimits(
+                        new Limits(stablePosition, permit.limits.rowsPosition, permit.limits.comparedPosition))
+                : permit);
     }
 
     void recordListedHeader(int receiverId, GroupHeader header) {
@@ -77,6 +104,7 @@ final class PendingDiscards {
 
     void recordStop(int memberId) {
         limitsByMemberId.remove(memberId);
+        sentStablePositions.row(memberId).clear();
         stoppedPermits.removeIf(permit -> permit.memberId == memberId);
         permits.stream().filter(permit -> permit.memberId == memberId).forEach(stoppedPermits::add);
         permits.removeIf(permit -> permit.memberId == memberId);
@@ -88,8 +116,13 @@ final class PendingDiscards {
         releasedGenerations.keySet().forEach(memberId -> raiseLimits(memberId, new Limits(0, 0, 0)));
         Map<Integer, HistoryNode> survivingRows = new HashMap<>(Maps.transformValues(
                 Maps.filterValues(replicasAfter, replica -> replica.hasRows), replica -> replica.committedNode));
-        limitsByMemberId.forEach((memberId, limits) ->
-                permits.add(new Permit(memberId, limits, rowsNode, survivingRows, releasedGenerations.get(memberId))));
+        limitsByMemberId.forEach((memberId, limits) -> permits.add(new Permit(
+                memberId,
+                limits,
+                rowsNode,
+                survivingRows,
+                Map.copyOf(sentStablePositions.row(memberId)),
+                releasedGenerations.get(memberId))));
     }
 
     /**

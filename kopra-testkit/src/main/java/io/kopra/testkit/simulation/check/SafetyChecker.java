@@ -489,6 +489,12 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             requestIdChecker.checkFrame(frame, messages);
             for (ReplicaMessage message : messages) {
                 getChecks(message.groupId()).consensus.checkSentMessage(getSenderDiskId(sender, frame), message);
+                if (getStablePosition(message) > 0 && isRunning(frame.getReceiverMemberId())) {
+                    getChecks(message.groupId())
+                            .pendingDiscards
+                            .recordSentStablePosition(
+                                    frame.getSenderMemberId(), frame.getReceiverMemberId(), getStablePosition(message));
+                }
                 if (message instanceof ControlMessage control) {
                     getChecks(message.groupId()).forks.checkSentMessage(frame.getSenderMemberId(), control.content());
                 }
@@ -498,6 +504,20 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                     .filter(NodeMessage::hasLeaseReply)
                     .forEach(message -> changeListChecker.checkReply(frame, message.getLeaseReply()));
         }
+    }
+
+    private boolean isRunning(int memberId) {
+        Machine machine = machinesByDiskId.get(memberId);
+        return machine != null && machine.isRunning();
+    }
+
+    private static long getStablePosition(ReplicaMessage message) {
+        return switch (message) {
+            case Accept accept -> accept.stablePosition();
+            case Applied applied -> applied.stablePosition();
+            case StableNotice notice -> notice.stablePosition();
+            case Accepted _, Committed _, ControlMessage _ -> 0;
+        };
     }
 
     @Override
@@ -510,14 +530,11 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             if (message instanceof Accept accept) {
                 changeListChecker.recordDeliveredAccept(frame.getReceiverMemberId(), accept);
             }
-            long stablePosition = switch (message) {
-                case Accept accept -> accept.stablePosition();
-                case Applied applied -> applied.stablePosition();
-                case StableNotice notice -> notice.stablePosition();
-                case Accepted _, Committed _, ControlMessage _ -> 0;
-            };
+            long stablePosition = getStablePosition(message);
             if (stablePosition > 0) {
-                getChecks(message.groupId()).pendingDiscards.recordStablePosition(receiverId, stablePosition);
+                getChecks(message.groupId())
+                        .pendingDiscards
+                        .recordDeliveredStablePosition(frame.getSenderMemberId(), receiverId, stablePosition);
             }
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {

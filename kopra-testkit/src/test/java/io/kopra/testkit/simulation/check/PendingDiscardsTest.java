@@ -79,6 +79,21 @@ class PendingDiscardsTest {
         assertThat(discards.recordRowsDrop(HOLDER_ID, DEMOTED_SITE, demoted)).isNull();
     }
 
+    /** Seed 97100195. */
+    @Test
+    void excusesATrimOnlyOnceANoticeFromBeforeTheFaultHasArrived() {
+        GroupRecord trim = GroupRecord.newBuilder().setStablePosition(1).build();
+        discards.recordSentStablePosition(LEARNER_ID, HOLDER_ID, 1);
+        discards.recordDestroyedRows(second, Map.of(), Map.of());
+        discards.recordSentStablePosition(WITNESS_ID, HOLDER_ID, 1);
+        discards.recordDeliveredStablePosition(WITNESS_ID, HOLDER_ID, 1);
+        assertThat(discards.recordDiscard(HOLDER_ID, trim)).isNull();
+
+        discards.recordDeliveredStablePosition(LEARNER_ID, HOLDER_ID, 1);
+
+        assertThat(discards.recordDiscard(HOLDER_ID, trim)).accepts(first);
+    }
+
     /** Seed 95012944. */
     @Test
     void excusesTheReleaseThatAMapHadDecidedBeforeTheFault() {

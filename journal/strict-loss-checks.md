@@ -141,12 +141,12 @@ Seeds 94002175 and 93000049 show [silent_joiner_brings_lost_history](bugs/silent
 Seed 94002708, with a loss on 4fc932f9, still violates `lost commit`, and is not decided. Restored voters committed, and a lost map then returned with a voter that had a longer log.
 The shorter side was reset for it. The product may be unable to avoid that, as in `both_map_branches_accept_commits`, but the checks permit no loss there.
 
-On 8aa7df5c, 4,000 default seeds from 95000000 passed, and three of 3,000 with a loss from 96000000 failed. None of them is traced.
+On 8aa7df5c, 4,000 default seeds from 95000000 passed, and three of 3,000 with a loss from 96000000 failed.
 
 | Seed | Violation |
 |---|---|
 | 96000592 | `agreement`: a single site accepts a second entry for one position in one ballot, after successive restores of its disks |
-| 96001288 | `unsaved commit` |
+| 96001288 | `unsaved commit`, an error of the checks that the table above explains |
 | 96002524 | `false data loss` |
 
 Nor are 94004349 (`unsaved commit`, on 4fc932f9) and 92001792 (`false data loss`, on e2c1cfca), which failed with a loss before the last fixes.

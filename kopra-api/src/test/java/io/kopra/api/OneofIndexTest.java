@@ -1,12 +1,14 @@
 package io.kopra.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.kopra.api.table.GlobalIndex;
 import io.kopra.api.table.IndexDeclaration;
+import io.kopra.api.table.IndexEntry;
 import io.kopra.api.table.Selection;
 import io.kopra.api.table.Table;
 import io.kopra.api.testproto.OldPayment;
@@ -111,23 +113,45 @@ class OneofIndexTest {
     }
 
     @Test
-    @KnownBug(name = "replaced_oneof_member_keeps_unique_value", failure = "The unique index entry")
     void replacedMemberReleasesItsUniqueValue() throws InvalidProtocolBufferException {
+        Table<Payment> table = createUniqueTableWithReplacedMember();
+
+        table.putRow(transaction, createCardPayment(2));
+
+        assertThat(table.getLocalIndex("card").readEntries(transaction, Selection.ALL))
+                .extracting(IndexEntry::primaryKey)
+                .containsExactly(List.of(2L));
+        assertThat(table.getRow(transaction, 1L)).isEqualTo(Payment.parseFrom(encodeBothMembers()));
+        assertThatThrownBy(() -> table.putRow(transaction, createCardPayment(3)))
+                .hasMessageContaining("The unique index entry");
+    }
+
+    @Test
+    void laterRowOfABatchCannotKeepTheValueThatItHasReleased() throws InvalidProtocolBufferException {
+        Table<Payment> table = createUniqueTableWithReplacedMember();
+
+        assertThatThrownBy(() -> table.putRows(transaction, List.of(createCardPayment(2), createCardPayment(1))))
+                .hasMessageContaining("The unique index entry");
+
+        assertThat(table.readRows(transaction, Selection.ALL))
+                .containsExactly(Payment.parseFrom(encodeBothMembers()), createCardPayment(2));
+    }
+
+    private Table<Payment> createUniqueTableWithReplacedMember() throws InvalidProtocolBufferException {
         Table<Payment> table = Table.createBuilder("payment", Payment.getDefaultInstance())
                 .setPrimaryKey("id")
                 .addIndex(IndexDeclaration.declareUnique("card", "card"))
                 .build();
-        table.putRow(transaction, Payment.newBuilder().setId(1).setCard("1234").build());
+        table.putRow(transaction, createCardPayment(1));
         Table.createBuilder("payment", OldPayment.getDefaultInstance())
                 .setPrimaryKey("id")
                 .build()
                 .putRow(transaction, OldPayment.parseFrom(encodeBothMembers()));
+        return table;
+    }
 
-        table.putRow(transaction, Payment.newBuilder().setId(2).setCard("1234").build());
-
-        assertThat(table.getLocalIndex("card").readRows(transaction, Selection.ALL))
-                .extracting(Payment::getId)
-                .containsExactly(2L);
+    private static Payment createCardPayment(long id) {
+        return Payment.newBuilder().setId(id).setCard("1234").build();
     }
 
     private static ByteString encodeBothMembers() {

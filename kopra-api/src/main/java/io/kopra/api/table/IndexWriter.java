@@ -21,6 +21,12 @@ final class IndexWriter {
     private record EntryChange(
             Key key, @Nullable ByteString value, @Nullable String indexGroupId) {}
 
+    /** Is called before {@link Table#DUPLICATE_KEY} is thrown. */
+    interface ConflictResolver {
+        /** Returns whether it has deleted {@code entryKey}, an entry of the row {@code rowKey}. */
+        boolean resolveConflict(IndexLayout layout, Key entryKey, Key rowKey);
+    }
+
     private final Transaction transaction;
     private final Key tablePrefix;
     private final Map<String, ConditionalWriteBuilder> writesByGroupId = new LinkedHashMap<>();
@@ -43,6 +49,11 @@ final class IndexWriter {
     /** Replaces the entries of {@code oldRow} by those of {@code newRow}. A duplicate throws before the first write. */
     void replaceEntries(
             List<IndexLayout> layouts, Key rowKey, @Nullable ByteString oldRow, @Nullable ByteString newRow) {
+        replaceEntries(layouts, rowKey, oldRow, newRow, (layout, entryKey, otherRowKey) -> false);
+    }
+
+    void replaceEntries(
+            List<IndexLayout> layouts, Key rowKey, @Nullable ByteString oldRow, @Nullable ByteString newRow, ConflictResolver resolver) {
         ByteString primaryKey = rowKey.bytes().substring(tablePrefix.bytes().size());
         List<EntryChange> changes = new ArrayList<>();
         for (IndexLayout layout : layouts) {
@@ -59,7 +70,7 @@ final class IndexWriter {
                 if (!hasSameValue || !oldKeys.contains(valueKey)) {
                     EntryChange change = createChange(layout, valueKey, primaryKey, value);
                     if (layout.definition().getIsUnique()) {
-                        checkUniqueness(valueKey, change.key());
+                        checkUniqueness(layout, valueKey, change.key(), resolver);
                     }
                     changes.add(change);
                 }
@@ -95,9 +106,10 @@ final class IndexWriter {
                 layout.isGlobal() ? layout.computeGroupId(valueKey) : null);
     }
 
-    private void checkUniqueness(Key valueKey, Key entryKey) {
+    private void checkUniqueness(IndexLayout layout, Key valueKey, Key entryKey, ConflictResolver resolver) {
         for (Row entry : transaction.scanRows(valueKey.getPrefixRange(), 1)) {
-            if (!entry.getKey().equals(entryKey.bytes())) {
+            Key rowKey = Key.fromBytes(tablePrefix.bytes().concat(entry.getKey().substring(valueKey.bytes().size())));
+            if (!entry.getKey().equals(entryKey.bytes()) && !resolver.resolveConflict(layout, Key.fromBytes(entry.getKey()), rowKey)) {
                 throw new ProcedureRefusedException(
                         Table.DUPLICATE_KEY,
                         "The unique index entry %s conflicts with %s"

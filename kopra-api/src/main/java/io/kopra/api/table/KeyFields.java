@@ -56,6 +56,9 @@ final class KeyFields {
         Descriptor messageType = rowType;
         for (KeyField.Step step : field.getPathList()) {
             FieldDescriptor descriptor = messageType.findFieldByNumber(step.getFieldNumber());
+            if (descriptor == null) {
+                return false;
+            }
             if (descriptor.getRealContainingOneof() != null) {
                 return true;
             }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -215,8 +216,8 @@ public final class Table<R extends Message> {
     }
 
     /** A writer whose row type lacks a member of a {@code oneof} can store several members, each with its entries. */
-    boolean hasOneofField(IndexLayout declaredLayout) {
-        return declaredLayout.definition().getFieldsList().stream()
+    boolean hasOneofField(IndexLayout layout) {
+        return layout.definition().getFieldsList().stream()
                 .anyMatch(field -> KeyFields.isInOneof(rowType, field));
     }
 
@@ -247,10 +248,27 @@ public final class Table<R extends Message> {
         List<@Nullable ByteString> oldRows =
                 readsOldRows ? values.subList(1, values.size()) : transaction.getValues(List.copyOf(newRows.keySet()));
         IndexWriter writer = new IndexWriter(transaction, keyPrefix);
+        Map<Key, ByteString> reencodedRows = new HashMap<>();
+        IndexWriter.ConflictResolver resolver = (layout, entryKey, rowKey) -> {
+            ByteString storedRow = hasOneofField(layout) ? transaction.getValue(rowKey) : null;
+            if (storedRow == null) {
+                return false;
+            }
+            // Parsing keeps only the last member of each oneof.
+            ByteString reencodedRow = parsePartialRow(storedRow).toByteString();
+            if (layout.hasEntry(reencodedRow, entryKey) || !layout.hasEntry(storedRow, entryKey)) {
+                return false;
+            }
+            writer.replaceEntries(schema.getLayouts(), rowKey, storedRow, reencodedRow);
+            transaction.putValue(rowKey, reencodedRow);
+            reencodedRows.put(rowKey, reencodedRow);
+            return true;
+        };
         int index = 0;
         try {
             for (Map.Entry<Key, ? extends @Nullable ByteString> row : newRows.entrySet()) {
-                writer.replaceEntries(schema.getLayouts(), row.getKey(), oldRows.get(index++), row.getValue());
+                ByteString oldRow = reencodedRows.getOrDefault(row.getKey(), oldRows.get(index++));
+                writer.replaceEntries(schema.getLayouts(), row.getKey(), oldRow, row.getValue(), resolver);
                 writeValue(transaction, row.getKey(), row.getValue());
             }
         } finally {

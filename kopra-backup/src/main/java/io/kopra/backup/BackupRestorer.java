@@ -19,7 +19,7 @@ import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.RestoreGroups;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.api.table.StoredGlobalIndex;
+import io.kopra.backup.RestoredIndexes.GroupIndexes;
 import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.Partition;
 import io.kopra.backup.storage.BackupException;
@@ -82,11 +82,11 @@ public record BackupRestorer(
         GroupRestore group = GroupRestore.newBuilder()
                 .setEntry(entry.toBuilder().setGroupId(targetGroupId))
                 .build();
-        RestoredIndexes indexes = new RestoredIndexes(client, control.getTimeout());
-        List<StoredGlobalIndex> replacedIndexes = indexes.listIndexes(targetGroupId);
+        RestoredIndexes indexes = new RestoredIndexes(control, client, progressPrinter);
+        GroupIndexes replacedIndexes = indexes.readIndexes(targetGroupId);
         long position =
                 restoreGroups(settings.build(), List.of(group)).getFirst().getClientPosition();
-        return new GroupResult(position, indexes.rebuildIndexes(targetGroupId, replacedIndexes));
+        return new GroupResult(position, indexes.rebuildAfterRestore(Map.of(targetGroupId, replacedIndexes)));
     }
 
     /** Verifies the backup, and returns the cluster to it. */
@@ -99,16 +99,13 @@ public record BackupRestorer(
         if (!isCut && !isOtherCluster()) {
             // The backup's queues are of no single moment, and the cluster still has its own.
             BackupVerifier.verifyBackup(backup, runner, progressPrinter);
-            RestoredIndexes indexes = new RestoredIndexes(client, control.getTimeout());
-            Map<String, List<StoredGlobalIndex>> replacedIndexes = backup.listPartitions().stream()
+            RestoredIndexes indexes = new RestoredIndexes(control, client, progressPrinter);
+            Map<String, GroupIndexes> replacedIndexes = backup.listPartitions().stream()
                     .flatMap(partition -> backup.readIndex(partition.index()).getGroupsList().stream())
                     .map(GroupEntry::getGroupId)
-                    .collect(Collectors.toMap(Function.identity(), indexes::listIndexes));
+                    .collect(Collectors.toMap(Function.identity(), indexes::readIndexes));
             repeatUntilNoLoss(() -> restorePartitions(createSettings(runId, "").build(), _ -> List.of()));
-            List<String> unbuiltIndexes = replacedIndexes.entrySet().stream()
-                    .flatMap(entry -> indexes.rebuildIndexes(entry.getKey(), entry.getValue()).stream())
-                    .distinct()
-                    .toList();
+            List<String> unbuiltIndexes = indexes.rebuildAfterRestore(replacedIndexes);
             return new ClusterResult(backup.getManifest().getGroupCount(), false, 0, 0, unbuiltIndexes);
         }
         BackupState previous = control.fetchCurrentMap().getBackup();
@@ -116,7 +113,7 @@ public record BackupRestorer(
         long restoreId = settings.getTemplate().getRestoreId();
         if (previous.getRestoreRunId() == restoreId && !previous.getIsRestoring()) {
             progressPrinter.accept("This run has already finished");
-            return new ClusterResult(backup.getManifest().getGroupCount(), isOtherCluster(), 0, 0, List.of());
+            return new ClusterResult(backup.getManifest().getGroupCount(), isOtherCluster(), 0, 0, rebuildKeptGroups(otherGroups));
         }
         OtherGroups policy = isCut ? otherGroups : OtherGroups.KEEP;
         MessagesInFlight messages = new MessagesInFlight(backup, runner, progressPrinter);
@@ -154,7 +151,15 @@ public record BackupRestorer(
                 isOtherCluster(),
                 messages.getUnappliedCount(),
                 deletedCount.get(),
-                List.of());
+                rebuildKeptGroups(otherGroups));
+    }
+
+    /** The restored index groups lack the entries of the groups that the backup lacks. Only {@code KEEP} allows such senders. */
+    private List<String> rebuildKeptGroups(OtherGroups otherGroups) {
+        return otherGroups == OtherGroups.KEEP
+                ? new RestoredIndexes(control, client, progressPrinter)
+                        .rebuildIndexes(groupId -> BackedUpGroups.findWrittenGroup(backup, groupId) == null, (_, _) -> true)
+                : List.of();
     }
 
     /** Jars that do not load become active too: messages then wait, whereas other procedures would make them dead letters. */

@@ -1,58 +1,209 @@
 package io.kopra.backup;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import io.kopra.api.Key;
+import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
+import io.kopra.api.ReadTransaction;
+import io.kopra.api.Shards;
+import io.kopra.api.Transaction;
 import io.kopra.api.proto.ErrorCode;
+import io.kopra.api.proto.ListGroupsRequest;
+import io.kopra.api.proto.Row;
 import io.kopra.api.table.IndexRegistration;
 import io.kopra.api.table.StoredGlobalIndex;
+import io.kopra.backup.repository.Partition;
+import io.kopra.backup.storage.ConcurrentTasks;
+import io.kopra.backup.task.GroupClient;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
 import io.kopra.client.TransactionResult;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
-/** Queues the entries of a restored group's rows in its global indexes, from which later writes may have deleted them. */
-record RestoredIndexes(KopraClient client, Duration timeout) {
+/** Queues the entries that global indexes may lack because a group with rows, or one with entries, has been set back. */
+public record RestoredIndexes(ClusterControl control, KopraClient client, Consumer<String> progressPrinter) {
     /** What the group's rows or the caller's certificate cause, so that a resumed restore would fail again. */
     private static final Set<ErrorCode> PERMANENT_ERRORS =
             Set.of(ErrorCode.PERMISSION_DENIED, ErrorCode.INVALID_REQUEST, ErrorCode.LIMIT_EXCEEDED);
 
-    List<StoredGlobalIndex> listIndexes(String groupId) {
-        return client.runReadOnlyTransaction(groupId, ReadMode.CURRENT, timeout, StoredGlobalIndex::listIndexes);
+    private static final int MAX_CONCURRENT_PARTITIONS = 8;
+    private static final int MAX_CONCURRENT_GROUPS_PER_PARTITION = 4;
+    private static final int ROWS_PER_COMMIT = 1_000;
+    private static final int ROWS_PER_SEEK = 16;
+
+    /** {@code indexes} are those of the group's own rows. {@code entryIndexNames} are those of which it has entries. */
+    record GroupIndexes(List<StoredGlobalIndex> indexes, Set<String> entryIndexNames, List<Row> registrations) {}
+
+    GroupIndexes readIndexes(String groupId) {
+        return client.runReadOnlyTransaction(groupId, ReadMode.CURRENT, getTimeout(), transaction -> {
+            List<Row> registrations = new ArrayList<>();
+            if (IndexRegistration.mayHaveRegistrations(groupId)) {
+                transaction.iterateRows(IndexRegistration.KEY_PREFIX.getPrefixRange()).forEach(registrations::add);
+            }
+            return new GroupIndexes(
+                    StoredGlobalIndex.listIndexes(transaction),
+                    Character.isDigit(groupId.charAt(groupId.length() - 1)) ? listEntryIndexNames(transaction) : Set.of(),
+                    registrations);
+        });
     }
 
     /**
-     * Returns the names of the indexes that need the application's build job: those with no registration of the group, and
-     * those of {@code replacedIndexes} that the backup predates.
+     * {@code replacedGroups} has the result of {@link #readIndexes} from before the restore of each group. Returns the names of the
+     * indexes that need the application's build job.
      */
-    List<String> rebuildIndexes(String groupId, List<StoredGlobalIndex> replacedIndexes) {
+    List<String> rebuildAfterRestore(Map<String, GroupIndexes> replacedGroups) {
+        replacedGroups.forEach((groupId, replaced) -> keepRegistrations(groupId, replaced.registrations()));
         Set<String> skippedNames = new TreeSet<>();
-        replacedIndexes.forEach(index -> skippedNames.add(index.getName()));
-        for (StoredGlobalIndex index : listIndexes(groupId)) {
-            if (rebuildIndex(groupId, index)) {
-                skippedNames.remove(index.getName());
+        Set<String> entryIndexNames = new TreeSet<>();
+        List<String> indexGroupIds = new ArrayList<>();
+        replacedGroups.forEach((groupId, replaced) -> {
+            GroupIndexes restored = readIndexes(groupId);
+            skippedNames.addAll(rebuildGroup(groupId, restored.indexes(), replaced.indexes()));
+            Set<String> names = Sets.union(replaced.entryIndexNames(), restored.entryIndexNames());
+            if (names.isEmpty()) {
+                return;
+            }
+            if (isExisting(groupId)) {
+                entryIndexNames.addAll(names);
+                indexGroupIds.add(groupId);
             } else {
-                skippedNames.add(index.getName());
+                // Messages to a deleted group would become dead letters.
+                skippedNames.addAll(names);
+            }
+        });
+        if (!indexGroupIds.isEmpty()) {
+            try {
+                skippedNames.addAll(rebuildIndexes(
+                        groupId -> !replacedGroups.containsKey(groupId),
+                        (_, index) -> indexGroupIds.stream().anyMatch(index::hasGroup)));
+            } catch (KopraException exception) {
+                if (exception.getCode() != ErrorCode.PERMISSION_DENIED) {
+                    throw exception;
+                }
+                skippedNames.addAll(entryIndexNames);
             }
         }
         return List.copyOf(skippedNames);
     }
 
-    private boolean rebuildIndex(String groupId, StoredGlobalIndex index) {
-        try {
-            IndexRegistration registration = index.getRegistration(groupId);
-            if (client.getValue(registration.groupId(), registration.key(), ReadMode.CURRENT, timeout)
-                            .value()
-                    == null) {
-                return false;
+    /**
+     * Lists the cluster's groups, and builds the selected indexes of the selected groups again. Returns the names of the indexes that need the
+     * application's build job. It needs an admin certificate.
+     */
+    public List<String> rebuildIndexes(Predicate<String> groupFilter, BiPredicate<String, StoredGlobalIndex> indexFilter) {
+        PartitionLister lister = new PartitionLister(control);
+        int shardCount = control.getShardMap().getShardsCount();
+        List<Partition> partitions =
+                Partition.listPartitions(shardCount, lister.chooseShardsPerPartition(ListGroupsRequest.getDefaultInstance()));
+        ProgressBar progress = new ProgressBar(progressPrinter, "Rebuilding global indexes", shardCount, "shards");
+        Set<String> skippedNames = new ConcurrentSkipListSet<>();
+        ConcurrentTasks.runForEach(partitions, MAX_CONCURRENT_PARTITIONS, partition -> {
+            List<String> groupIds = lister.listExistingGroupIds(
+                    partition, client, groupId -> !groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX) && groupFilter.test(groupId));
+            ConcurrentTasks.runForEach(groupIds, MAX_CONCURRENT_GROUPS_PER_PARTITION, groupId -> {
+                for (StoredGlobalIndex index : client.runReadOnlyTransaction(groupId, ReadMode.CURRENT, getTimeout(), StoredGlobalIndex::listIndexes)) {
+                    if (indexFilter.test(groupId, index) && !runBuild(() -> {
+                        // This precedes the check, since the build job skips a group whose index is marked as finished.
+                        client.runTransaction(groupId, getTimeout(), index::restartBuild).requireCommitted();
+                        return isRegistered(groupId, index) && finishBuild(groupId, index);
+                    })) {
+                        skippedNames.add(index.getName());
+                    }
+                }
+            });
+            progress.addCompleted(partition.endShard() - partition.firstShard());
+        });
+        progress.finishStep();
+        return List.copyOf(skippedNames);
+    }
+
+    /** Scans the keys that start with an ASCII text. After each page, it skips the other keys with the last one's first element. */
+    private static Set<String> listEntryIndexNames(ReadTransaction transaction) {
+        Set<String> names = new TreeSet<>();
+        ByteString start = Key.fromElements("").bytes();
+        ByteString end = Key.fromElements("\u007f").bytes();
+        for (List<Row> rows; !(rows = transaction.scanRows(KeyRanges.createRange(start, end), ROWS_PER_SEEK)).isEmpty(); ) {
+            rows.stream()
+                    .map(row -> Key.fromBytes(row.getKey()))
+                    .filter(StoredGlobalIndex::isEntryKey)
+                    .forEach(key -> names.add(key.getString(0)));
+            Key lastKey = Key.fromBytes(rows.getLast().getKey());
+            start = lastKey.findElements()
+                    .map(elements -> Key.fromElements(elements.getFirst()).getPrefixRange().getEnd())
+                    .orElseGet(() -> KeyRanges.computeSuccessor(lastKey.bytes()));
+        }
+        return names;
+    }
+
+    /** A registered group does not register again until its own reset, so a restore must not undo its registration. */
+    private void keepRegistrations(String groupId, List<Row> registrations) {
+        if (registrations.isEmpty() || !isExisting(groupId)) {
+            return;
+        }
+        for (List<Row> batch : Lists.partition(registrations, ROWS_PER_COMMIT)) {
+            client.runTransaction(
+                            groupId,
+                            getTimeout(),
+                            transaction -> batch.forEach(row -> transaction.putValue(Key.fromBytes(row.getKey()), row.getValue())))
+                    .requireCommitted();
+        }
+    }
+
+    /** Also builds those of {@code replacedIndexes} that the backup predates. Returns the names of the skipped indexes. */
+    private List<String> rebuildGroup(String groupId, List<StoredGlobalIndex> restoredIndexes, List<StoredGlobalIndex> replacedIndexes) {
+        List<String> skippedNames = new ArrayList<>();
+        for (StoredGlobalIndex index : restoredIndexes) {
+            if (!runBuild(() -> isRegistered(groupId, index) && finishBuild(groupId, index))) {
+                skippedNames.add(index.getName());
             }
-            TransactionResult<Boolean> result;
-            do {
-                result = client.computeInTransaction(groupId, timeout, index::runBuildStep);
-                result.outcome().requireCommitted();
-            } while (!Boolean.TRUE.equals(result.value()));
-            return true;
+        }
+        Set<String> restoredNames = restoredIndexes.stream().map(StoredGlobalIndex::getName).collect(Collectors.toSet());
+        for (StoredGlobalIndex index : replacedIndexes) {
+            if (!restoredNames.contains(index.getName()) && !runBuild(() -> isRegistered(groupId, index) && runStep(groupId, index::addToSchema) && finishBuild(groupId, index))) {
+                skippedNames.add(index.getName());
+            }
+        }
+        return skippedNames;
+    }
+
+    private boolean isRegistered(String groupId, StoredGlobalIndex index) {
+        IndexRegistration registration = index.getRegistration(groupId);
+        return client.getValue(registration.groupId(), registration.key(), ReadMode.CURRENT, getTimeout()).value() != null;
+    }
+
+    /** Returns true, for use in a condition. */
+    private boolean finishBuild(String groupId, StoredGlobalIndex index) {
+        boolean isFinished;
+        do {
+            isFinished = runStep(groupId, index::runBuildStep);
+        } while (!isFinished);
+        return true;
+    }
+
+    private boolean runStep(String groupId, Function<Transaction, Boolean> step) {
+        TransactionResult<Boolean> result = client.computeInTransaction(groupId, getTimeout(), step);
+        result.outcome().requireCommitted();
+        return Boolean.TRUE.equals(result.value());
+    }
+
+    /** Returns the result of {@code build}, or false if it fails for a permanent reason. */
+    private static boolean runBuild(BooleanSupplier build) {
+        try {
+            return build.getAsBoolean();
         } catch (IllegalArgumentException malformedRow) {
             return false;
         } catch (KopraException exception) {
@@ -61,5 +212,13 @@ record RestoredIndexes(KopraClient client, Duration timeout) {
             }
             throw exception;
         }
+    }
+
+    private boolean isExisting(String groupId) {
+        return new GroupClient(client, getTimeout()).isExisting(groupId);
+    }
+
+    private Duration getTimeout() {
+        return control.getTimeout();
     }
 }

@@ -7,7 +7,6 @@ import com.google.protobuf.Message;
 import io.kopra.api.Key;
 import io.kopra.api.proto.Scan;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An index of all groups' rows. The client's {@code GlobalIndexReader} queries it. */
@@ -24,9 +23,7 @@ public final class GlobalIndex<R extends Message> {
     }
 
     public List<String> listGroupIds() {
-        return IntStream.range(0, layout.definition().getGroupCount())
-                .mapToObj(number -> layout.definition().getGroupPrefix() + number)
-                .toList();
+        return layout.streamGroupIds().toList();
     }
 
     /** Returns the group with the entries of {@code selection}, whose prefix must have the first field if there are several groups. */

@@ -154,7 +154,7 @@ final class GroupSchema {
         return layouts.get(position).isGlobal() && getState(position).getResetToken() != transaction.getResetToken();
     }
 
-    private IndexState startBuild(ReadTransaction transaction, IndexLayout layout) {
+    IndexState startBuild(ReadTransaction transaction, IndexLayout layout) {
         IndexState.Builder state = IndexState.newBuilder().setDefinition(layout.definition());
         if (layout.isGlobal()) {
             state.setResetToken(transaction.getResetToken());

@@ -75,11 +75,15 @@ public final class IndexDeclaration {
                 "Index '%s' has more than one repeated field",
                 definition.getName());
         checkArgument(
-                fields.stream().allMatch(field -> field.getPathCount() > 0 && field.getPathCount() <= MAX_PATH_LENGTH),
+                fields.stream().allMatch(IndexDeclaration::hasValidPath),
                 "Each field of index '%s' must have a path of 1 to %s names",
                 definition.getName(),
                 MAX_PATH_LENGTH);
         return definition;
+    }
+
+    static boolean hasValidPath(KeyField field) {
+        return field.getPathCount() > 0 && field.getPathCount() <= MAX_PATH_LENGTH;
     }
 
     private static IndexDefinition.Builder createTemplate(String name) {

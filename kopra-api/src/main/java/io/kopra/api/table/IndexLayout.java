@@ -1,5 +1,6 @@
 package io.kopra.api.table;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.Limits;
@@ -9,6 +10,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,20 @@ record IndexLayout(IndexDefinition definition, Key keyPrefix) {
 
     boolean isGlobal() {
         return definition.getGroupCount() > 0;
+    }
+
+    Stream<String> streamGroupIds() {
+        return IntStream.range(0, definition.getGroupCount()).mapToObj(number -> definition.getGroupPrefix() + number);
+    }
+
+    boolean hasGroup(String groupId) {
+        return isNumberedGroup(groupId, definition.getGroupPrefix());
+    }
+
+    /** Returns whether {@code groupId} is {@code prefix} and a number below the index's group count. */
+    boolean isNumberedGroup(String groupId, String prefix) {
+        Integer number = groupId.startsWith(prefix) ? Ints.tryParse(groupId.substring(prefix.length())) : null;
+        return number != null && number >= 0 && number < definition.getGroupCount() && groupId.equals(prefix + number);
     }
 
     /** Returns {@code keyPrefix} and the index's values, for each entry of {@code row}. An absent row has none. */

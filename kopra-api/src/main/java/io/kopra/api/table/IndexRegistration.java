@@ -15,6 +15,15 @@ import io.kopra.api.proto.QueueMessage;
  * writer of that group can replace its stored schema, so the schema alone proves nothing.
  */
 public record IndexRegistration(String groupId, Key key) {
+    public static final Key KEY_PREFIX = Key.fromElements("kopra.index");
+
+    private static final String GROUP_INFIX = "kopra.index.";
+
+    /** Returns false if no index stores its registrations in a group with this id. */
+    public static boolean mayHaveRegistrations(String groupId) {
+        return groupId.endsWith("0") || groupId.contains(GROUP_INFIX);
+    }
+
     static IndexRegistration createRegistration(IndexLayout layout, String sourceGroupId) {
         IndexDefinition definition = layout.definition();
         HashCode hash = Hashing.sha256()
@@ -23,12 +32,14 @@ public record IndexRegistration(String groupId, Key key) {
                 .putBytes(definition.toByteArray())
                 .putString(sourceGroupId, UTF_8)
                 .hash();
-        // A certificate can match exactly one of several numbered groups, so a row there proves no access to the rest.
-        String infix = definition.getGroupCount() == 1 ? "" : "kopra.index.";
         return new IndexRegistration(
-                definition.getGroupPrefix() + infix + Math.floorMod(hash.asInt(), definition.getGroupCount()),
-                Key.fromElements(
-                        "kopra.index", layout.keyPrefix().getString(0), ByteString.copyFrom(hash.asBytes(), 0, 16)));
+                computeGroupPrefix(definition) + Math.floorMod(hash.asInt(), definition.getGroupCount()),
+                KEY_PREFIX.appendElements(layout.keyPrefix().getString(0), ByteString.copyFrom(hash.asBytes(), 0, 16)));
+    }
+
+    static String computeGroupPrefix(IndexDefinition definition) {
+        // A certificate can match exactly one of several numbered groups, so a row there proves no access to the rest.
+        return definition.getGroupPrefix() + (definition.getGroupCount() == 1 ? "" : GROUP_INFIX);
     }
 
     QueueMessage createMessage() {

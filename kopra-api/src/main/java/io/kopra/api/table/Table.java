@@ -48,7 +48,7 @@ public final class Table<R extends Message> {
     /** The refusal code of a query of an index that its group has not finished. */
     public static final String INDEX_NOT_READY = "INDEX_NOT_READY";
 
-    private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9_-]{1,64}");
+    static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9_-]{1,64}");
 
     private final String name;
     private final Descriptor rowType;

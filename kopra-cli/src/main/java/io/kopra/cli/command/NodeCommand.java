@@ -10,6 +10,10 @@ import io.kopra.api.proto.Replacement;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
+import io.kopra.backup.ClusterControl;
+import io.kopra.cli.admin.RecoveredIndexes;
+import io.kopra.client.KopraClient;
+import java.io.IOException;
 import io.kopra.cli.admin.MembershipAdmin;
 import io.kopra.cli.admin.MembershipAdmin.View;
 import io.kopra.cli.admin.ProtocolVersions;
@@ -231,6 +235,9 @@ public final class NodeCommand {
             return admin.awaitSettledMap(minVersion, onProgress);
         }
 
+        /** Runs last. {@code after} is the map of {@link #awaitResult}, or without {@code --wait} that of the change. */
+        void finishChange(AdminClient admin, ShardMap before, ShardMap after, Consumer<String> onProgress) throws IOException {}
+
         @Override
         public CommandResult runCommand(Terminal terminal) throws Exception {
             try (AdminClient client = connection.openAdminClient()) {
@@ -243,13 +250,10 @@ public final class NodeCommand {
                 for (MembershipChange.Builder change : changes) {
                     changed = admin.submitChange(view, change);
                 }
-                return describeNodes(
-                        waits
-                                ? awaitResult(
-                                        admin,
-                                        changed.getVersion(),
-                                        line -> terminal.printProgress(Text.escapeText(line)))
-                                : new View(changed, view.statuses()));
+                Consumer<String> onProgress = line -> terminal.printProgress(Text.escapeText(line));
+                View result = waits ? awaitResult(admin, changed.getVersion(), onProgress) : new View(changed, view.statuses());
+                finishChange(client, view.shardMap(), result.shardMap(), onProgress);
+                return describeNodes(result);
             }
         }
     }
@@ -513,6 +517,13 @@ public final class NodeCommand {
         View awaitResult(MembershipAdmin admin, long minVersion, Consumer<String> onProgress)
                 throws InterruptedException {
             return admin.awaitRecovery(minVersion, onProgress);
+        }
+
+        @Override
+        void finishChange(AdminClient admin, ShardMap before, ShardMap after, Consumer<String> onProgress) throws IOException {
+            try (KopraClient client = new KopraClient(connection.loadConfig())) {
+                RecoveredIndexes.rebuildIndexes(new ClusterControl(admin, after, connection.getTimeout()), client, before, onProgress);
+            }
         }
 
         /** The map does not tell a node that has rejoined from a survivor that was admitted before the recovery. */

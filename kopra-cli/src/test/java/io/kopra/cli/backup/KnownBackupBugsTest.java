@@ -58,12 +58,16 @@ class KnownBackupBugsTest {
 
     @Test
     @KnownBug(name = "global_index_misses_rows_after_restore", failure = "the matches after the restore")
-    void restoredGlobalIndexFindsALaterRow() throws InterruptedException {
-        putMember("earlier");
+    void restoreOfADeletedGroupBuildsAnIndexThatItsBackupPredates() throws InterruptedException {
+        Table<Member> unindexedMembers = Table.createBuilder("member", Member.getDefaultInstance()).setPrimaryKey("member_id").build();
+        Member member = Member.newBuilder().setMemberId(7).setAddress("first").build();
+        client.runTransaction(GROUP_ID, TIMEOUT, transaction -> unindexedMembers.putRow(transaction, member))
+                .requireCommitted();
         cluster.runBackupCommand(0, "create", repositoryOption);
-        putMember("first");
+        putMember("second");
+        client.deleteGroup(GROUP_ID, TIMEOUT).requireCommitted();
 
-        cluster.runBackupCommand(0, "restore", repositoryOption, "--group=" + INDEX_GROUP_PREFIX + 0);
+        cluster.runBackupCommand(0, "restore", repositoryOption, "--group=" + GROUP_ID);
         waitForDeliveries();
 
         assertThat(new GlobalIndexReader<>(client, MEMBERS.getGlobalIndex("address"))

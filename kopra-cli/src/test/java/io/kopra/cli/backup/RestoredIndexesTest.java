@@ -7,6 +7,13 @@ import com.google.common.collect.Lists;
 import com.google.gson.JsonElement;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
+import io.kopra.api.KeyRanges;
+import io.kopra.api.Shards;
+import io.kopra.api.proto.ShardMap;
+import io.kopra.backup.ClusterControl;
+import io.kopra.cli.admin.RecoveredIndexes;
+import io.kopra.cli.admin.ShardMapReader;
+import io.kopra.client.AdminClient;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.TableSchema;
 import io.kopra.api.table.IndexDeclaration;
@@ -31,8 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RestoredIndexesTest {
     private static final String GROUP_ID = "user/alice";
     private static final Key SCHEMA_KEY = Key.fromElements("kopra.table", "member");
-    private static final Table<Member> MEMBERS = Table.createBuilder("member", Member.getDefaultInstance())
-            .setPrimaryKey("member_id")
+    private static final Table<Member> MEMBERS = createTableBuilder()
             .addIndex(IndexDeclaration.declareGlobal("address", "index/", 3, "address"))
             .build();
 
@@ -70,15 +76,83 @@ class RestoredIndexesTest {
     }
 
     @Test
-    void restoreNamesAnIndexThatItsBackupPredates() throws InterruptedException {
-        client.runTransaction(GROUP_ID, TIMEOUT, transaction -> transaction.putLong(Key.fromText("count"), 1))
+    void restoreBuildsAnIndexThatItsBackupPredates() throws InterruptedException {
+        Table<Member> unindexedMembers = createTableBuilder().build();
+        client.runTransaction(GROUP_ID, TIMEOUT, transaction -> unindexedMembers.putRow(transaction, createMember(0, "first")))
                 .requireCommitted();
         cluster.runBackupCommand(0, "create", file, "--group=" + GROUP_ID);
 
         for (String scope : List.of("--group=" + GROUP_ID, "--all")) {
-            putMembers(1, "first");
-            assertThat(restoreBackup(scope)).containsExactly("member:address");
+            putMembers(1, "second");
+            assertThat(restoreBackup(scope)).isEmpty();
+            assertThat(listMatchingGroups("first")).containsExactly(GROUP_ID);
         }
+    }
+
+    @Test
+    void restoreAddsNoIndexToRowsWithAnotherPrimaryKey() throws InterruptedException {
+        Table<Member> earlierMembers = createTableBuilder().setPrimaryKey("address").build();
+        client.runTransaction(GROUP_ID, TIMEOUT, transaction -> earlierMembers.putRow(transaction, createMember(0, "first")))
+                .requireCommitted();
+        cluster.runBackupCommand(0, "create", file, "--group=" + GROUP_ID);
+        client.deleteGroup(GROUP_ID, TIMEOUT).requireCommitted();
+        putMembers(1, "second");
+
+        assertThat(restoreBackup("--group=" + GROUP_ID)).containsExactly("member:address");
+
+        assertThat(client.getValue(GROUP_ID, SCHEMA_KEY, ReadMode.CURRENT, TIMEOUT).value()).isNull();
+    }
+
+    @Test
+    void restoreOfAnIndexGroupKeepsTheLaterEntriesAndRegistrations() throws InterruptedException {
+        // The only group of an index also has its registrations.
+        Table<Member> table = createTableBuilder()
+                .addIndex(IndexDeclaration.declareGlobal("address", "index/", 1, "address"))
+                .build();
+        putMember(table, "user/earlier");
+        cluster.runBackupCommand(0, "create", file, "--group=index/0");
+        putMember(table, GROUP_ID);
+
+        for (String scope : List.of("--group=index/0", "--all")) {
+            assertThat(restoreBackup(scope)).isEmpty();
+            assertThat(listMatchingGroups(table, "first")).containsExactly(GROUP_ID, "user/earlier");
+        }
+    }
+
+    @Test
+    void clusterRestoreNamesTheIndexOfAKeptGroupAndItsBuildRepairsIt(@TempDir Path repository) throws InterruptedException {
+        Table<Member> table = createTableBuilder()
+                .addIndex(IndexDeclaration.declareGlobal("address", "index/", 1, "address"))
+                .build();
+        putMember(table, "user/earlier");
+        cluster.runBackupCommand(0, "create", "--repository=" + repository);
+        putMember(table, GROUP_ID);
+
+        assertThat(cluster.runBackupCommand(0, "restore", "--repository=" + repository, "--all", "--other-groups=keep")
+                        .getAsJsonArray("unbuilt_indexes"))
+                .hasSize(1);
+        client.runTransaction(GROUP_ID, TIMEOUT, table::buildIndexes).requireCommitted();
+        waitForDeliveries();
+
+        assertThat(listMatchingGroups(table, "first")).containsExactly(GROUP_ID, "user/earlier");
+    }
+
+    @Test
+    void recoveryRebuildsAnIndexWithAGroupInARecoveredShard() throws InterruptedException {
+        putMembers(1, "first");
+        String indexGroupId = MEMBERS.getGlobalIndex("address").computeGroupId(Selection.matchPrefix("first"));
+        client.runTransaction(indexGroupId, TIMEOUT, transaction -> transaction.deleteRange(KeyRanges.ALL_KEYS))
+                .requireCommitted();
+        try (AdminClient admin = cluster.openAdminClient()) {
+            ShardMap after = ShardMapReader.fetchShardMap(admin, TIMEOUT);
+            ShardMap.Builder before = after.toBuilder();
+            before.getShardsBuilder(Shards.computeShard(indexGroupId, after.getShardsCount())).setResetToken(1);
+
+            RecoveredIndexes.rebuildIndexes(new ClusterControl(admin, after, TIMEOUT), client, before.build(), _ -> {});
+        }
+        waitForDeliveries();
+
+        assertThat(listMatchingGroups("first")).containsExactly(GROUP_ID);
     }
 
     @Test
@@ -114,12 +188,25 @@ class RestoredIndexesTest {
 
     private void putMembers(int rowCount, String address) throws InterruptedException {
         List<Member> members = IntStream.range(0, rowCount)
-                .mapToObj(id ->
-                        Member.newBuilder().setMemberId(id).setAddress(address).build())
+                .mapToObj(id -> createMember(id, address))
                 .toList();
         client.runTransaction(GROUP_ID, TIMEOUT, transaction -> MEMBERS.putRows(transaction, members))
                 .requireCommitted();
         waitForDeliveries();
+    }
+
+    private void putMember(Table<Member> table, String groupId) throws InterruptedException {
+        client.runTransaction(groupId, TIMEOUT, transaction -> table.putRow(transaction, createMember(0, "first")))
+                .requireCommitted();
+        BackupRestoreTest.waitUntil(() -> BackupRestoreTest.isOutboxEmpty(client, groupId));
+    }
+
+    private static Table.Builder<Member> createTableBuilder() {
+        return Table.createBuilder("member", Member.getDefaultInstance()).setPrimaryKey("member_id");
+    }
+
+    private static Member createMember(int id, String address) {
+        return Member.newBuilder().setMemberId(id).setAddress(address).build();
     }
 
     private void waitForDeliveries() throws InterruptedException {
@@ -127,7 +214,11 @@ class RestoredIndexesTest {
     }
 
     private List<String> listMatchingGroups(String address) {
-        return new GlobalIndexReader<>(client, MEMBERS.getGlobalIndex("address"))
+        return listMatchingGroups(MEMBERS, address);
+    }
+
+    private List<String> listMatchingGroups(Table<Member> table, String address) {
+        return new GlobalIndexReader<>(client, table.getGlobalIndex("address"))
                 .readRows(Selection.matchPrefix(address), TIMEOUT).stream()
                         .map(GlobalIndexReader.Match::groupId)
                         .toList();

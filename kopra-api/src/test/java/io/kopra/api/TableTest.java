@@ -9,9 +9,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DescriptorProtos.FileOptions;
 import io.kopra.api.proto.QueueMessage;
+import io.kopra.api.proto.Row;
 import io.kopra.api.proto.TableSchema;
 import io.kopra.api.proto.Writes;
 import io.kopra.api.table.IndexEntry;
+import io.kopra.api.table.RegisteredIndex;
 import io.kopra.api.table.Selection;
 import io.kopra.api.table.StoredGlobalIndex;
 import io.kopra.api.table.Table;
@@ -352,6 +354,21 @@ class TableTest {
 
         runTransaction(INDEXED::buildIndexes);
         assertThat(indexGroups.rows).containsOnlyKeys(registrationKey);
+    }
+
+    @Test
+    void registrationDefinesAnIndexOnlyInOneOfItsRegistrationGroups() {
+        runTransaction(transaction -> INDEXED.putRow(transaction, createOrder(1, "x")));
+        Row registration = Mutations.createRow(
+                indexGroups.rows.firstKey(), indexGroups.rows.firstEntry().getValue());
+
+        assertThat(RegisteredIndex.parseRegistration("index/kopra.index.2", registration))
+                .isPresent();
+        for (String groupId : List.of("index/0", "index/kopra.index.3", "tenant/kopra.index.0")) {
+            assertThat(RegisteredIndex.parseRegistration(groupId, registration))
+                    .as(groupId)
+                    .isEmpty();
+        }
     }
 
     @Test

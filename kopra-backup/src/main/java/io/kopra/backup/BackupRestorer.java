@@ -113,7 +113,8 @@ public record BackupRestorer(
         long restoreId = settings.getTemplate().getRestoreId();
         if (previous.getRestoreRunId() == restoreId && !previous.getIsRestoring()) {
             progressPrinter.accept("This run has already finished");
-            return new ClusterResult(backup.getManifest().getGroupCount(), isOtherCluster(), 0, 0, rebuildKeptGroups(otherGroups));
+            return new ClusterResult(
+                    backup.getManifest().getGroupCount(), isOtherCluster(), 0, 0, rebuildKeptGroups(otherGroups));
         }
         OtherGroups policy = isCut ? otherGroups : OtherGroups.KEEP;
         MessagesInFlight messages = new MessagesInFlight(backup, runner, progressPrinter);
@@ -158,7 +159,8 @@ public record BackupRestorer(
     private List<String> rebuildKeptGroups(OtherGroups otherGroups) {
         return otherGroups == OtherGroups.KEEP
                 ? new RestoredIndexes(control, client, progressPrinter)
-                        .rebuildIndexes(groupId -> BackedUpGroups.findWrittenGroup(backup, groupId) == null, (_, _) -> true)
+                        .rebuildIndexes(
+                                groupId -> BackedUpGroups.findWrittenGroup(backup, groupId) == null, (_, _) -> true)
                 : List.of();
     }
 

@@ -52,11 +52,15 @@ public record RestoredIndexes(ClusterControl control, KopraClient client, Consum
         return client.runReadOnlyTransaction(groupId, ReadMode.CURRENT, getTimeout(), transaction -> {
             List<Row> registrations = new ArrayList<>();
             if (IndexRegistration.mayHaveRegistrations(groupId)) {
-                transaction.iterateRows(IndexRegistration.KEY_PREFIX.getPrefixRange()).forEach(registrations::add);
+                transaction
+                        .iterateRows(IndexRegistration.KEY_PREFIX.getPrefixRange())
+                        .forEach(registrations::add);
             }
             return new GroupIndexes(
                     StoredGlobalIndex.listIndexes(transaction),
-                    Character.isDigit(groupId.charAt(groupId.length() - 1)) ? listEntryIndexNames(transaction) : Set.of(),
+                    Character.isDigit(groupId.charAt(groupId.length() - 1))
+                            ? listEntryIndexNames(transaction)
+                            : Set.of(),
                     registrations);
         });
     }
@@ -104,23 +108,30 @@ public record RestoredIndexes(ClusterControl control, KopraClient client, Consum
      * Lists the cluster's groups, and builds the selected indexes of the selected groups again. Returns the names of the indexes that need the
      * application's build job. It needs an admin certificate.
      */
-    public List<String> rebuildIndexes(Predicate<String> groupFilter, BiPredicate<String, StoredGlobalIndex> indexFilter) {
+    public List<String> rebuildIndexes(
+            Predicate<String> groupFilter, BiPredicate<String, StoredGlobalIndex> indexFilter) {
         PartitionLister lister = new PartitionLister(control);
         int shardCount = control.getShardMap().getShardsCount();
-        List<Partition> partitions =
-                Partition.listPartitions(shardCount, lister.chooseShardsPerPartition(ListGroupsRequest.getDefaultInstance()));
+        List<Partition> partitions = Partition.listPartitions(
+                shardCount, lister.chooseShardsPerPartition(ListGroupsRequest.getDefaultInstance()));
         ProgressBar progress = new ProgressBar(progressPrinter, "Rebuilding global indexes", shardCount, "shards");
         Set<String> skippedNames = new ConcurrentSkipListSet<>();
         ConcurrentTasks.runForEach(partitions, MAX_CONCURRENT_PARTITIONS, partition -> {
             List<String> groupIds = lister.listExistingGroupIds(
-                    partition, client, groupId -> !groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX) && groupFilter.test(groupId));
+                    partition,
+                    client,
+                    groupId -> !groupId.startsWith(Shards.SYSTEM_GROUP_PREFIX) && groupFilter.test(groupId));
             ConcurrentTasks.runForEach(groupIds, MAX_CONCURRENT_GROUPS_PER_PARTITION, groupId -> {
-                for (StoredGlobalIndex index : client.runReadOnlyTransaction(groupId, ReadMode.CURRENT, getTimeout(), StoredGlobalIndex::listIndexes)) {
-                    if (indexFilter.test(groupId, index) && !runBuild(() -> {
-                        // This precedes the check, since the build job skips a group whose index is marked as finished.
-                        client.runTransaction(groupId, getTimeout(), index::restartBuild).requireCommitted();
-                        return isRegistered(groupId, index) && finishBuild(groupId, index);
-                    })) {
+                for (StoredGlobalIndex index : client.runReadOnlyTransaction(
+                        groupId, ReadMode.CURRENT, getTimeout(), StoredGlobalIndex::listIndexes)) {
+                    if (indexFilter.test(groupId, index)
+                            && !runBuild(() -> {
+                                // This precedes the check, since the build job skips a group whose index is marked as
+                                // finished.
+                                client.runTransaction(groupId, getTimeout(), index::restartBuild)
+                                        .requireCommitted();
+                                return isRegistered(groupId, index) && finishBuild(groupId, index);
+                            })) {
                         skippedNames.add(index.getName());
                     }
                 }
@@ -136,17 +147,22 @@ public record RestoredIndexes(ClusterControl control, KopraClient client, Consum
         Set<String> names = new TreeSet<>();
         ByteString start = Key.fromElements("").bytes();
         ByteString end = Key.fromElements("\u007f").bytes();
-        for (List<Row> rows; !(rows = transaction.scanRows(KeyRanges.createRange(start, end), ROWS_PER_SEEK)).isEmpty(); ) {
+        while (true) {
+            List<Row> rows = transaction.scanRows(KeyRanges.createRange(start, end), ROWS_PER_SEEK);
+            if (rows.isEmpty()) {
+                return names;
+            }
             rows.stream()
                     .map(row -> Key.fromBytes(row.getKey()))
                     .filter(StoredGlobalIndex::isEntryKey)
                     .forEach(key -> names.add(key.getString(0)));
             Key lastKey = Key.fromBytes(rows.getLast().getKey());
             start = lastKey.findElements()
-                    .map(elements -> Key.fromElements(elements.getFirst()).getPrefixRange().getEnd())
+                    .map(elements -> Key.fromElements(elements.getFirst())
+                            .getPrefixRange()
+                            .getEnd())
                     .orElseGet(() -> KeyRanges.computeSuccessor(lastKey.bytes()));
         }
-        return names;
     }
 
     /** A registered group does not register again until its own reset, so a restore must not undo its registration. */
@@ -158,22 +174,28 @@ public record RestoredIndexes(ClusterControl control, KopraClient client, Consum
             client.runTransaction(
                             groupId,
                             getTimeout(),
-                            transaction -> batch.forEach(row -> transaction.putValue(Key.fromBytes(row.getKey()), row.getValue())))
+                            transaction -> batch.forEach(
+                                    row -> transaction.putValue(Key.fromBytes(row.getKey()), row.getValue())))
                     .requireCommitted();
         }
     }
 
     /** Also builds those of {@code replacedIndexes} that the backup predates. Returns the names of the skipped indexes. */
-    private List<String> rebuildGroup(String groupId, List<StoredGlobalIndex> restoredIndexes, List<StoredGlobalIndex> replacedIndexes) {
+    private List<String> rebuildGroup(
+            String groupId, List<StoredGlobalIndex> restoredIndexes, List<StoredGlobalIndex> replacedIndexes) {
         List<String> skippedNames = new ArrayList<>();
         for (StoredGlobalIndex index : restoredIndexes) {
             if (!runBuild(() -> isRegistered(groupId, index) && finishBuild(groupId, index))) {
                 skippedNames.add(index.getName());
             }
         }
-        Set<String> restoredNames = restoredIndexes.stream().map(StoredGlobalIndex::getName).collect(Collectors.toSet());
+        Set<String> restoredNames =
+                restoredIndexes.stream().map(StoredGlobalIndex::getName).collect(Collectors.toSet());
         for (StoredGlobalIndex index : replacedIndexes) {
-            if (!restoredNames.contains(index.getName()) && !runBuild(() -> isRegistered(groupId, index) && runStep(groupId, index::addToSchema) && finishBuild(groupId, index))) {
+            if (!restoredNames.contains(index.getName())
+                    && !runBuild(() -> isRegistered(groupId, index)
+                            && runStep(groupId, index::addToSchema)
+                            && finishBuild(groupId, index))) {
                 skippedNames.add(index.getName());
             }
         }
@@ -182,7 +204,9 @@ public record RestoredIndexes(ClusterControl control, KopraClient client, Consum
 
     private boolean isRegistered(String groupId, StoredGlobalIndex index) {
         IndexRegistration registration = index.getRegistration(groupId);
-        return client.getValue(registration.groupId(), registration.key(), ReadMode.CURRENT, getTimeout()).value() != null;
+        return client.getValue(registration.groupId(), registration.key(), ReadMode.CURRENT, getTimeout())
+                        .value()
+                != null;
     }
 
     /** Returns true, for use in a condition. */

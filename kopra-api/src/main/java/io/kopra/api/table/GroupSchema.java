@@ -104,7 +104,7 @@ final class GroupSchema {
             int position = schema.findIndex(layout.definition().getName());
             if (layout.isGlobal() && !schema.getState(position).getIsRegistered()) {
                 transaction.enqueueMessage(IndexRegistration.createRegistration(layout, transaction.getGroupId())
-                        .createMessage());
+                        .createMessage(layout.definition()));
                 schema = schema.withState(
                         position,
                         schema.getState(position).toBuilder()

@@ -42,11 +42,12 @@ public record IndexRegistration(String groupId, Key key) {
         return definition.getGroupPrefix() + (definition.getGroupCount() == 1 ? "" : GROUP_INFIX);
     }
 
-    QueueMessage createMessage() {
+    /** The row's value is the definition, for {@link RegisteredIndex}. */
+    QueueMessage createMessage(IndexDefinition definition) {
         return QueueMessage.newBuilder()
                 .addReceiverGroupIds(groupId)
                 .setConditionalWrite(new ConditionalWriteBuilder()
-                        .putValue(key, ByteString.EMPTY)
+                        .putValue(key, definition.toByteString())
                         .build())
                 .build();
     }

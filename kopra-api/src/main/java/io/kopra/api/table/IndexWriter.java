@@ -53,7 +53,11 @@ final class IndexWriter {
     }
 
     void replaceEntries(
-            List<IndexLayout> layouts, Key rowKey, @Nullable ByteString oldRow, @Nullable ByteString newRow, ConflictResolver resolver) {
+            List<IndexLayout> layouts,
+            Key rowKey,
+            @Nullable ByteString oldRow,
+            @Nullable ByteString newRow,
+            ConflictResolver resolver) {
         ByteString primaryKey = rowKey.bytes().substring(tablePrefix.bytes().size());
         List<EntryChange> changes = new ArrayList<>();
         for (IndexLayout layout : layouts) {
@@ -108,8 +112,11 @@ final class IndexWriter {
 
     private void checkUniqueness(IndexLayout layout, Key valueKey, Key entryKey, ConflictResolver resolver) {
         for (Row entry : transaction.scanRows(valueKey.getPrefixRange(), 1)) {
-            Key rowKey = Key.fromBytes(tablePrefix.bytes().concat(entry.getKey().substring(valueKey.bytes().size())));
-            if (!entry.getKey().equals(entryKey.bytes()) && !resolver.resolveConflict(layout, Key.fromBytes(entry.getKey()), rowKey)) {
+            Key rowKey = Key.fromBytes(tablePrefix
+                    .bytes()
+                    .concat(entry.getKey().substring(valueKey.bytes().size())));
+            if (!entry.getKey().equals(entryKey.bytes())
+                    && !resolver.resolveConflict(layout, Key.fromBytes(entry.getKey()), rowKey)) {
                 throw new ProcedureRefusedException(
                         Table.DUPLICATE_KEY,
                         "The unique index entry %s conflicts with %s"

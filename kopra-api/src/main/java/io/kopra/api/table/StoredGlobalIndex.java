@@ -58,7 +58,9 @@ public final class StoredGlobalIndex {
     /** Returns whether {@code key} has the form of an entry of some global index. */
     public static boolean isEntryKey(Key key) {
         return key.findElements()
-                .filter(elements -> elements.size() >= 3 && elements.get(0) instanceof String name && NAME_PATTERN.matcher(name).matches())
+                .filter(elements -> elements.size() >= 3
+                        && elements.get(0) instanceof String name
+                        && NAME_PATTERN.matcher(name).matches())
                 .isPresent();
     }
 
@@ -101,7 +103,8 @@ public final class StoredGlobalIndex {
         if (!hasPrimaryKey(rows.get(0))) {
             return false;
         }
-        schema.withState(schema.getLayouts().size(), schema.startBuild(transaction, layout)).writeSchema(transaction);
+        schema.withState(schema.getLayouts().size(), schema.startBuild(transaction, layout))
+                .writeSchema(transaction);
         return true;
     }
 
@@ -120,7 +123,8 @@ public final class StoredGlobalIndex {
         return elements.size() == 1 + primaryKey.size()
                 && IntStream.range(0, primaryKey.size())
                         .allMatch(index -> IndexDeclaration.hasValidPath(primaryKey.get(index))
-                                && EncodedRows.extractValues(row.getValue(), primaryKey.get(index)).equals(List.of(elements.get(1 + index))));
+                                && EncodedRows.extractValues(row.getValue(), primaryKey.get(index))
+                                        .equals(List.of(elements.get(1 + index))));
     }
 
     private GroupSchema readSchema(ReadTransaction transaction) {

@@ -217,8 +217,7 @@ public final class Table<R extends Message> {
 
     /** A writer whose row type lacks a member of a {@code oneof} can store several members, each with its entries. */
     boolean hasOneofField(IndexLayout layout) {
-        return layout.definition().getFieldsList().stream()
-                .anyMatch(field -> KeyFields.isInOneof(rowType, field));
+        return layout.definition().getFieldsList().stream().anyMatch(field -> KeyFields.isInOneof(rowType, field));
     }
 
     List<KeyField> getPrimaryKeyFields() {

@@ -19,7 +19,8 @@ public final class RecoveredIndexes {
     private RecoveredIndexes() {}
 
     /** {@code before} is the map from before the recovery. A failure is only printed, since the recovery itself has succeeded. */
-    public static void rebuildIndexes(ClusterControl control, KopraClient client, ShardMap before, Consumer<String> progressPrinter) {
+    public static void rebuildIndexes(
+            ClusterControl control, KopraClient client, ShardMap before, Consumer<String> progressPrinter) {
         ShardMap after = control.getShardMap();
         if (!ShardMaps.isConverged(after)) {
             progressPrinter.accept("If you use global indexes, rebuild them when the recovery has finished");
@@ -27,21 +28,28 @@ public final class RecoveredIndexes {
         }
         Set<Integer> shards = IntStream.range(0, after.getShardsCount())
                 .filter(shard -> before.getShards(shard).getIsRecovering()
-                        || before.getShards(shard).getResetToken() != after.getShards(shard).getResetToken())
+                        || before.getShards(shard).getResetToken()
+                                != after.getShards(shard).getResetToken())
                 .boxed()
                 .collect(Collectors.toSet());
         if (shards.isEmpty()) {
             return;
         }
-        Predicate<String> isRecovered = groupId -> shards.contains(Shards.computeShard(groupId, after.getShardsCount()));
+        Predicate<String> isRecovered =
+                groupId -> shards.contains(Shards.computeShard(groupId, after.getShardsCount()));
         try {
             List<String> skippedNames = new RestoredIndexes(control, client, progressPrinter)
-                    .rebuildIndexes(_ -> true, (groupId, index) -> isRecovered.test(groupId) || index.streamGroupIds().anyMatch(isRecovered));
+                    .rebuildIndexes(
+                            _ -> true,
+                            (groupId, index) -> isRecovered.test(groupId)
+                                    || index.streamGroupIds().anyMatch(isRecovered));
             if (!skippedNames.isEmpty()) {
-                progressPrinter.accept("Rows can be missing from these global indexes until their build job has run: " + String.join(", ", skippedNames));
+                progressPrinter.accept("Rows can be missing from these global indexes until their build job has run: "
+                        + String.join(", ", skippedNames));
             }
         } catch (KopraException exception) {
-            progressPrinter.accept("If you use global indexes, rebuild them, since this command could not: " + exception.getMessage());
+            progressPrinter.accept(
+                    "If you use global indexes, rebuild them, since this command could not: " + exception.getMessage());
         }
     }
 }

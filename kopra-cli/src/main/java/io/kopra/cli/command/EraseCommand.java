@@ -10,7 +10,9 @@ import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.BackupCreator;
 import io.kopra.backup.ClusterControl;
 import io.kopra.backup.storage.BackupException;
+import io.kopra.cli.admin.GroupLister;
 import io.kopra.cli.admin.MembershipAdmin;
+import io.kopra.cli.admin.StaleIndexEntries;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
@@ -93,6 +95,18 @@ final class EraseCommand implements KopraCommand {
                     // A client can also write a malformed row into that group.
                     failures.add(
                             "The errors in group " + JobStore.GROUP_ID + " are not erased: " + exception.getMessage());
+                }
+            }
+            if (failures.isEmpty()) {
+                terminal.printProgress("Deleting the global index entries of deleted groups");
+                try {
+                    new StaleIndexEntries(
+                                    GroupLister.createLister(admin, connection.getTimeout()),
+                                    client,
+                                    connection.getTimeout())
+                            .deleteEntries();
+                } catch (RuntimeException exception) {
+                    failures.add("Global indexes may keep the values of deleted groups: " + exception.getMessage());
                 }
             }
             terminal.printProgress("Waiting until every voter has applied the earlier deletions");

@@ -11,21 +11,21 @@ import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Site;
 import io.kopra.backup.ClusterControl;
-import io.kopra.cli.admin.RecoveredIndexes;
-import io.kopra.client.KopraClient;
-import java.io.IOException;
 import io.kopra.cli.admin.MembershipAdmin;
 import io.kopra.cli.admin.MembershipAdmin.View;
 import io.kopra.cli.admin.ProtocolVersions;
+import io.kopra.cli.admin.RecoveredIndexes;
 import io.kopra.cli.framework.CommandException;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.KopraCommand;
 import io.kopra.cli.framework.Terminal;
 import io.kopra.cli.framework.Text;
 import io.kopra.client.AdminClient;
+import io.kopra.client.KopraClient;
 import io.kopra.core.membership.ShardMaps;
 import io.kopra.core.model.MemberNames;
 import io.kopra.core.model.ShardRecords;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -236,7 +236,8 @@ public final class NodeCommand {
         }
 
         /** Runs last. {@code after} is the map of {@link #awaitResult}, or without {@code --wait} that of the change. */
-        void finishChange(AdminClient admin, ShardMap before, ShardMap after, Consumer<String> onProgress) throws IOException {}
+        void finishChange(AdminClient admin, ShardMap before, ShardMap after, Consumer<String> onProgress)
+                throws IOException {}
 
         @Override
         public CommandResult runCommand(Terminal terminal) throws Exception {
@@ -251,7 +252,9 @@ public final class NodeCommand {
                     changed = admin.submitChange(view, change);
                 }
                 Consumer<String> onProgress = line -> terminal.printProgress(Text.escapeText(line));
-                View result = waits ? awaitResult(admin, changed.getVersion(), onProgress) : new View(changed, view.statuses());
+                View result = waits
+                        ? awaitResult(admin, changed.getVersion(), onProgress)
+                        : new View(changed, view.statuses());
                 finishChange(client, view.shardMap(), result.shardMap(), onProgress);
                 return describeNodes(result);
             }
@@ -520,9 +523,11 @@ public final class NodeCommand {
         }
 
         @Override
-        void finishChange(AdminClient admin, ShardMap before, ShardMap after, Consumer<String> onProgress) throws IOException {
+        void finishChange(AdminClient admin, ShardMap before, ShardMap after, Consumer<String> onProgress)
+                throws IOException {
             try (KopraClient client = new KopraClient(connection.loadConfig())) {
-                RecoveredIndexes.rebuildIndexes(new ClusterControl(admin, after, connection.getTimeout()), client, before, onProgress);
+                RecoveredIndexes.rebuildIndexes(
+                        new ClusterControl(admin, after, connection.getTimeout()), client, before, onProgress);
             }
         }
 

@@ -8,6 +8,7 @@ import io.kopra.api.KeyRanges;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.RepositoryLocation;
 import io.kopra.api.table.IndexDeclaration;
+import io.kopra.api.table.IndexRegistration;
 import io.kopra.api.table.Selection;
 import io.kopra.api.table.Table;
 import io.kopra.backup.repository.Backup;
@@ -59,7 +60,9 @@ class KnownBackupBugsTest {
     @Test
     @KnownBug(name = "global_index_misses_rows_after_restore", failure = "the matches after the restore")
     void restoreOfADeletedGroupBuildsAnIndexThatItsBackupPredates() throws InterruptedException {
-        Table<Member> unindexedMembers = Table.createBuilder("member", Member.getDefaultInstance()).setPrimaryKey("member_id").build();
+        Table<Member> unindexedMembers = Table.createBuilder("member", Member.getDefaultInstance())
+                .setPrimaryKey("member_id")
+                .build();
         Member member = Member.newBuilder().setMemberId(7).setAddress("first").build();
         client.runTransaction(GROUP_ID, TIMEOUT, transaction -> unindexedMembers.putRow(transaction, member))
                 .requireCommitted();
@@ -78,8 +81,14 @@ class KnownBackupBugsTest {
 
     @Test
     @KnownBug(name = "global_index_keeps_deleted_values", failure = "the index's keys after the erasure")
-    void erasureRemovesADeletedGroupsValuesFromAGlobalIndex() throws InterruptedException {
+    void erasureRemovesAnUnregisteredGroupsValuesFromAGlobalIndex() throws InterruptedException {
         putMember("private-address");
+        // Release 0.6.0 wrote no registration.
+        client.runTransaction(
+                        INDEX_GROUP_PREFIX + 0,
+                        TIMEOUT,
+                        transaction -> transaction.deleteRange(IndexRegistration.KEY_PREFIX.getPrefixRange()))
+                .requireCommitted();
         assertThat(listIndexKeys()).anyMatch(key -> key.contains("private-address"));
 
         client.deleteGroup(GROUP_ID, TIMEOUT).requireCommitted();

@@ -9,16 +9,19 @@ import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.Shards;
-import io.kopra.api.proto.ShardMap;
-import io.kopra.backup.ClusterControl;
-import io.kopra.cli.admin.RecoveredIndexes;
-import io.kopra.cli.admin.ShardMapReader;
-import io.kopra.client.AdminClient;
 import io.kopra.api.proto.Member;
+import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.TableSchema;
+import io.kopra.api.table.GlobalIndex;
 import io.kopra.api.table.IndexDeclaration;
 import io.kopra.api.table.Selection;
 import io.kopra.api.table.Table;
+import io.kopra.backup.ClusterControl;
+import io.kopra.cli.admin.GroupLister;
+import io.kopra.cli.admin.RecoveredIndexes;
+import io.kopra.cli.admin.ShardMapReader;
+import io.kopra.cli.admin.StaleIndexEntries;
+import io.kopra.client.AdminClient;
 import io.kopra.client.GlobalIndexReader;
 import io.kopra.client.KopraClient;
 import io.kopra.client.ReadMode;
@@ -78,7 +81,10 @@ class RestoredIndexesTest {
     @Test
     void restoreBuildsAnIndexThatItsBackupPredates() throws InterruptedException {
         Table<Member> unindexedMembers = createTableBuilder().build();
-        client.runTransaction(GROUP_ID, TIMEOUT, transaction -> unindexedMembers.putRow(transaction, createMember(0, "first")))
+        client.runTransaction(
+                        GROUP_ID,
+                        TIMEOUT,
+                        transaction -> unindexedMembers.putRow(transaction, createMember(0, "first")))
                 .requireCommitted();
         cluster.runBackupCommand(0, "create", file, "--group=" + GROUP_ID);
 
@@ -91,8 +97,10 @@ class RestoredIndexesTest {
 
     @Test
     void restoreAddsNoIndexToRowsWithAnotherPrimaryKey() throws InterruptedException {
-        Table<Member> earlierMembers = createTableBuilder().setPrimaryKey("address").build();
-        client.runTransaction(GROUP_ID, TIMEOUT, transaction -> earlierMembers.putRow(transaction, createMember(0, "first")))
+        Table<Member> earlierMembers =
+                createTableBuilder().setPrimaryKey("address").build();
+        client.runTransaction(
+                        GROUP_ID, TIMEOUT, transaction -> earlierMembers.putRow(transaction, createMember(0, "first")))
                 .requireCommitted();
         cluster.runBackupCommand(0, "create", file, "--group=" + GROUP_ID);
         client.deleteGroup(GROUP_ID, TIMEOUT).requireCommitted();
@@ -100,7 +108,9 @@ class RestoredIndexesTest {
 
         assertThat(restoreBackup("--group=" + GROUP_ID)).containsExactly("member:address");
 
-        assertThat(client.getValue(GROUP_ID, SCHEMA_KEY, ReadMode.CURRENT, TIMEOUT).value()).isNull();
+        assertThat(client.getValue(GROUP_ID, SCHEMA_KEY, ReadMode.CURRENT, TIMEOUT)
+                        .value())
+                .isNull();
     }
 
     @Test
@@ -120,7 +130,8 @@ class RestoredIndexesTest {
     }
 
     @Test
-    void clusterRestoreNamesTheIndexOfAKeptGroupAndItsBuildRepairsIt(@TempDir Path repository) throws InterruptedException {
+    void clusterRestoreNamesTheIndexOfAKeptGroupAndItsBuildRepairsIt(@TempDir Path repository)
+            throws InterruptedException {
         Table<Member> table = createTableBuilder()
                 .addIndex(IndexDeclaration.declareGlobal("address", "index/", 1, "address"))
                 .build();
@@ -146,13 +157,49 @@ class RestoredIndexesTest {
         try (AdminClient admin = cluster.openAdminClient()) {
             ShardMap after = ShardMapReader.fetchShardMap(admin, TIMEOUT);
             ShardMap.Builder before = after.toBuilder();
-            before.getShardsBuilder(Shards.computeShard(indexGroupId, after.getShardsCount())).setResetToken(1);
+            before.getShardsBuilder(Shards.computeShard(indexGroupId, after.getShardsCount()))
+                    .setResetToken(1);
 
             RecoveredIndexes.rebuildIndexes(new ClusterControl(admin, after, TIMEOUT), client, before.build(), _ -> {});
         }
         waitForDeliveries();
 
         assertThat(listMatchingGroups("first")).containsExactly(GROUP_ID);
+    }
+
+    @Test
+    void erasureDeletesOnlyTheEntriesThatADeletionHasLeft() throws InterruptedException {
+        putMember(MEMBERS, "user/live");
+        putMember(MEMBERS, "user/deleted");
+        putMembers(3, "first");
+        client.deleteGroup("user/deleted", TIMEOUT).requireCommitted();
+        client.deleteGroup(GROUP_ID, TIMEOUT).requireCommitted();
+        putMembers(1, "first");
+
+        cluster.eraseDeletedData(0);
+
+        assertThat(listEntryKeys("first"))
+                .containsExactly(
+                        Key.fromElements("member:address", "first", GROUP_ID, 0L),
+                        Key.fromElements("member:address", "first", "user/live", 0L));
+    }
+
+    @Test
+    void erasureKeepsTheEntriesOfARedefinedIndex() throws InterruptedException {
+        // In an entry of MEMBERS, the group id is at the position of this table's second field.
+        Table<Member> redefinedTable = createTableBuilder()
+                .addIndex(IndexDeclaration.declareGlobal("address", "index/", 3, "address", "node_name"))
+                .build();
+        putMembers(1, "second");
+        client.runTransaction(GROUP_ID, TIMEOUT, transaction -> MEMBERS.dropIndex(transaction, "address"))
+                .requireCommitted();
+        putMember(redefinedTable, GROUP_ID);
+
+        try (AdminClient admin = cluster.openAdminClient()) {
+            new StaleIndexEntries(GroupLister.createLister(admin, TIMEOUT), client, TIMEOUT).deleteEntries();
+        }
+
+        assertThat(listMatchingGroups(redefinedTable, "first")).containsExactly(GROUP_ID);
     }
 
     @Test
@@ -206,7 +253,23 @@ class RestoredIndexesTest {
     }
 
     private static Member createMember(int id, String address) {
-        return Member.newBuilder().setMemberId(id).setAddress(address).build();
+        return Member.newBuilder()
+                .setMemberId(id)
+                .setAddress(address)
+                .setNodeName("a1")
+                .build();
+    }
+
+    private List<Key> listEntryKeys(String address) {
+        GlobalIndex<Member> index = MEMBERS.getGlobalIndex("address");
+        Selection selection = Selection.matchPrefix(address);
+        return client
+                .scanPage(index.computeGroupId(selection), index.createScan(selection), ReadMode.CURRENT, TIMEOUT)
+                .getResults(0)
+                .getRowsList()
+                .stream()
+                .map(row -> Key.fromBytes(row.getKey()))
+                .toList();
     }
 
     private void waitForDeliveries() throws InterruptedException {

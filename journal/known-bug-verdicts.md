@@ -31,8 +31,7 @@ A bug's name links to its entry, which has the full argument.
 | [`backup_succeeds_on_unmounted_repository`](bugs/backup_succeeds_on_unmounted_repository.md) | Limit | A bare mount point equals a new directory, in which the first backup of a script for 0.6.0 must succeed |
 | [`restore_lease_is_not_exclusive`](bugs/restore_lease_is_not_exclusive.md) | Limit | A reader leaves no trace in such a store, and may restore into any cluster. The delete must remove the data in the run without that reader |
 | **Wrong answers** | | |
-| [`global_index_misses_rows_after_restore`](bugs/global_index_misses_rows_after_restore.md) | Fix to try | The obstacle is only the cost of a scan. After a recovery, or the restore of an index group, list the groups and run `RestoredIndexes` for each that has a registration. For [an index that the backup predates](bugs/restore_omits_newer_global_index.md), build the registered definition of the replaced schema |
-| `replaced_oneof_member_keeps_unique_value` | Fix to try | [No proof](bugs/oneof_merge_keeps_index_entry.md). Before it throws `DUPLICATE_KEY`, a writer can parse the row that holds the value, and rewrite that row if the member is gone |
+| [`global_index_misses_rows_after_restore`](bugs/global_index_misses_rows_after_restore.md) | Fix to try | [The restore and recovery commands rebuild the index](bugs/global_index_misses_rows_after_restore.md#the-third-attempt). That failed where no command runs after the loss, or the registration is lost too. Not built: a reader that refuses an index after any shard's reset, until a job has acknowledged that reset |
 | `replaced_oneof_member_keeps_entry` | Attempt failed | [Reading each entry's row](bugs/oneof_merge_keeps_index_entry.md) made procedures of 0.6.0 exceed the limit on reads |
 | [`lost_map_reverts_procedure_version`](bugs/lost_map_reverts_procedure_version.md) | Limit | Until an informed node returns, the survivors have the disks and messages of a run without the deployment, in which they must serve the older version |
 | [`refused_read_leaves_procedure_state`](bugs/refused_read_leaves_procedure_state.md) | Attempt failed | Discarding the classes at each refused read cut small calls from over 10,000 to 174 in 10 s. Letting the read wait was not built, since it can deadlock with the procedure's own pools |
@@ -45,10 +44,10 @@ A bug's name links to its entry, which has the full argument.
 | `simulator_seeds_fail` | Fix to try | Trace each [failing seed](strict-loss-checks.md#failing-seeds-of-the-default-mix), and fix the product or the check |
 | **Access and erasure** | | |
 | [`revocation_is_not_everywhere`](bugs/revocation_is_not_everywhere.md) | Limit | Each such process has the files and messages of a run without the revocation, in which it must accept the key |
-| `table_write_trusts_stored_schema` | Fix to try | [The entry](bugs/global_index_misses_rows_after_restore.md#the-second-attempt) shows only that the writer cannot decide. Let it send the entries of an undeclared index under the condition of a registration in the receiver |
+| `table_write_trusts_stored_schema` | Attempt failed | [Entries under the condition of a registration](bugs/global_index_misses_rows_after_restore.md#conditional-entries) were lost for groups of 0.6.0, and still created the forged receiver |
 | `backup_keeps_unrecognized_result` | Limit | [No comparison](bugs/backup_keeps_deleted_row_in_result.md) recognizes every function of a value. Omitting results without that evidence breaks the promise that a resend gets its first result |
 | [`results_keep_deleted_rows`](bugs/results_keep_deleted_rows.md) | Fix to try | The proof holds for named ids, which are promised their result for ever. Let the sweep expire the generated ids of an idle group |
-| `global_index_keeps_deleted_values` | Fix to try | [Deleting them in the node](bugs/global_index_misses_rows_after_restore.md#why-it-was-undone) failed. But `erase-deleted` is a command, and can delete the entries of deleted groups as the restore command rebuilds them |
+| `global_index_keeps_deleted_values` | Attempt failed | [`erase-deleted` deletes the entries of registered groups](bugs/global_index_misses_rows_after_restore.md#erasure). Deleting them [in the node](bugs/global_index_misses_rows_after_restore.md#why-it-was-undone), with no command, failed. For an unregistered deleted group, no stored definition need remain that tells its entries from an application's rows |
 | [`set_aside_keeps_deleted_group`](bugs/set_aside_keeps_deleted_group.md) | Fix to try | The argument holds only for damaged files. A rolled-back disk is readable, and is compared with its peers before it is set aside. Delete its rows once the saved copies are durable and the node is rebuilt |
 | [`erasure_misses_old_disks`](bugs/erasure_misses_old_disks.md) | Limit | Only disks from before cluster version 3 remain, and the map has no trace of them |
 | [`deleted_group_id_is_never_erased`](bugs/deleted_group_id_is_never_erased.md) | Fix to try | The proof shows only that a guessed id can be confirmed. Key the remains of a deleted group by a hash of its id, so that no file or backup lists the id |
@@ -110,7 +109,8 @@ An earlier reading had verdicts on these too. Several had been argued to have no
 | [`two_rollbacks_set_all_data_aside`](bugs/two_rollbacks_set_all_data_aside.md) | |
 | [`status_omits_waiting_messages`](bugs/status_omits_waiting_messages.md) | |
 | [`first_release_restore_after_rollback_keeps_refusal`](bugs/first_release_restore_after_rollback_keeps_refusal.md) | |
-| [`oneof_merge_keeps_index_entry`](bugs/oneof_merge_keeps_index_entry.md) | For `readRows`. The two `replaced_oneof_member` bugs remain |
+| [`oneof_merge_keeps_index_entry`](bugs/oneof_merge_keeps_index_entry.md) | For `readRows`. `replaced_oneof_member_keeps_entry` remains |
+| [`replaced_oneof_member_keeps_unique_value`](bugs/oneof_merge_keeps_index_entry.md) | For writes. A build still counts the value |
 | [`writeless_id_is_refused_over_grpc`](bugs/resolve_commit_refuses_writeless_transaction.md) | |
 | [`upgrade_makes_unreplayable_dead_letters`](bugs/upgrade_makes_unreplayable_dead_letters.md) | |
 | [`client_connections_never_change_keys`](bugs/client_connections_never_change_keys.md) | |

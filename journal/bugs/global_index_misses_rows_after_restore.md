@@ -1,6 +1,6 @@
 # global_index_misses_rows_after_restore, global_index_keeps_deleted_values
 
-The restore of a group with rows is fixed by [a second attempt](#the-second-attempt). Recoveries, restores of the index's own groups, and deletions are **open**.
+The restore of a group with rows is fixed by [a second attempt](#the-second-attempt). [A third](#the-third-attempt) covers other restores, some recoveries and `erase-deleted`, and lists what is **open**.
 The first fix, below, was built in 16b8d0f5, and [undone](#why-it-was-undone) but for the change of `buildIndexes`.
 
 **Found by** a model that listed the manual's caveats.
@@ -72,7 +72,7 @@ The registration is outside the restored group, so it also serves a backup from 
 | One in each index group that gets an entry, as the condition of each message | A row for each pair of groups, and a message to a forged receiver would still create it |
 | A reader that refuses after any reset in the cluster | The restore of one mailbox would stop all queries until a job had visited every group |
 
-**What stays open.** A recovery has no list of the groups that it has set back and that have an index, short of reading every group of its shards. An index group that is set back has lost the names of its sources.
+**What it left open.** A recovery has no list of the groups that it has set back and that have an index, short of reading every group of its shards. An index group that is set back has lost the names of its sources.
 A deletion is one request to a node, so it has no command in which this code could run, and the first attempt shows what running it in the node costs.
 
 `table_write_trusts_stored_schema` stays too. A program that does not declare an index must maintain it, and a transaction can read only its own group, where a forged definition and a true one are the same bytes.
@@ -81,3 +81,46 @@ It could send each entry under the condition of a registration in the receiver, 
 **Cost.** One message for each group and global index, and again after each reset. Up to twice as many index groups. A registration stays after its group's deletion, so it can confirm a guessed id.
 
 **Test.** `RestoredIndexesTest`, and `TableTest.onlyAWriterThatDeclaresAGlobalIndexRegistersItsGroup`.
+
+## The third attempt
+
+A command can list all groups, so it needs no record of an index's sources. `RestoredIndexes.rebuildIndexes` reads each group's schema, marks the affected indexes as unfinished, and builds the registered ones.
+The mark also lets a plain build job repair an unregistered group, which needed `dropIndex` before.
+
+| Case, on three nodes with 200 groups | Matches before | Now | How |
+|---|---|---|---|
+| A restore from before the index was added | 0 of 10 | 10 | The replaced schema's definition is added, if it is registered and the first row has its primary key |
+| A restore of one index group | 990 of 2,000 | 2,000 | The group has a key of the form of an entry, before or after the restore. Its registrations are written back |
+| A recovery that empties an index group | 0 of 2,000 | 2,000 | `node recover --wait` rebuilds when the map has converged. The registrations were placed at the survivor |
+
+**Still open.**
+- `node recover` returns before the shards serve if it has no `--wait`, or the lost nodes start later. It then only prints a line, and the query found 0 of 2,000 rows. `force-start`, `select-map` and `declare-rollback` rebuild nothing.
+- A recovery or `--other-groups keep` can lose a registration. The command then names the index.
+- A deleted group has no replaced schema, and a resumed restore has not seen it. Neither has a resumed restore seen the replaced entries, which matters if the backup has none in that group.
+
+**Cost.** One read of every group after such a restore or recovery, and all entries of an affected index are written again. The restore of a group whose id ends in a digit reads a page for each first key element, twice.
+
+**Test.** `RestoredIndexesTest`. `KnownBackupBugsTest` has the deleted group.
+
+### Erasure
+
+A registration's value is now the definition, so `erase-deleted` finds an index whose sources are all deleted (`StaleIndexEntries`). It trusts a registration only in a group that proves access to the index.
+It deletes an entry only if the entry's group is registered under that definition. Otherwise an old registration of a redefined index would read a value as a group id, and delete live entries.
+It reads a row only if its group's schema names the index group, since a forged entry would otherwise test another tenant's values. It deletes nothing during a restore of the cluster.
+
+On three nodes, 500 entries of 50 deleted groups outlived the command before, and none does now. All 2,008 live rows stayed, while 8 groups were deleted and written again in a loop.
+The entries of an unregistered group stay, and so do all until the command runs.
+
+**Cost.** Two listings of the groups, a read of each group whose id ends in 0, a scan of each index, and two reads for each pair of an index group and a source. A source that was ever reset costs a read for each entry.
+
+### Conditional entries
+
+This was built for `table_write_trusts_stored_schema`, and not landed. A declaring writer registered its group in every group of the index. Any other writer sent its entries under the condition of that row, with an else branch that changes nothing.
+
+| Source group, on one node | Result |
+|---|---|
+| Registered | The query found the row |
+| With a forged prefix | The receiver got no row, but the message still created it |
+| Unregistered, as 0.6.0 leaves each group | The entry was dropped, and the query omitted the row with no error |
+
+The last is a wrong answer in plain use after an upgrade, which is worse than the bug. Exempting unregistered groups protects nothing, since the forger writes that flag too.

@@ -12,8 +12,12 @@
 - Storing the members in the index's definition. Libraries of 0.6.0 would take that for another definition, and a `oneof` can gain members later.
 - Deleting the entry, also in `deleteStaleEntries`. A program that lacks the later member still reads the earlier one, and a writer that sets it again would not restore the entry.
 
-**Still open: `replaced_oneof_member_keeps_unique_value`.** The entry still holds its value in a unique index until a writer that knows the `oneof` rewrites the row, so another row gets `DUPLICATE_KEY`. For a program that lacks the later member, that refusal is right.
-Stored fields and the entries of `createScan` are not checked either.
+**`replaced_oneof_member_keeps_unique_value`.** The entry also held its value in a unique index, so another row got `DUPLICATE_KEY`. Now a writer that knows the `oneof` first parses the row with that entry.
+If the member is gone, it stores that row encoded again, with all its entries, in the same transaction. That costs one read for each conflict. A later row of the same `putRows` must be compared with the new bytes, or it would keep a value without an entry.
+On three nodes, the second row was refused before, and now commits; a third is refused. For a program that lacks the later member, the refusal is right and stays.
+A build rewrites no row, since it would have to maintain the undeclared global indexes with a job's permissions. It stops and names the two keys.
+
+Stored fields and the entries of `createScan` are not checked.
 
 **A regression, and its partial undoing.** At first `iterateEntries` read each row too, and `readRows` read it twice. A tester's procedure of 0.6.0 then passed the limit on reads with no merged row at all
 (`oneof_index_query_exceeds_read_limit`), which is worse than the bug. Now only `readRows` checks, with the one read that it needs anyway. `iterateEntries` returns such an entry again (`replaced_oneof_member_keeps_entry`).

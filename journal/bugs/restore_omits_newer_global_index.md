@@ -10,4 +10,6 @@
 
 **Cost.** One more read for each group.
 
-**Test.** `RestoredIndexesTest.restoreNamesAnIndexThatItsBackupPredates`.
+The command now [builds such an index](global_index_misses_rows_after_restore.md#the-third-attempt).
+
+**Test.** `RestoredIndexesTest.restoreBuildsAnIndexThatItsBackupPredates`.

@@ -149,7 +149,7 @@ On 8aa7df5c, 4,000 default seeds from 95000000 passed, and three of 3,000 with a
 | 96001288 | `unsaved commit`, an error of the checks that the table above explains |
 | 96002524 | `false data loss` |
 
-Nor are 94004349 (`unsaved commit`, on 4fc932f9) and 92001792 (`false data loss`, on e2c1cfca), which failed with a loss before the last fixes.
+Seeds 94004349 (`unsaved commit`, on 4fc932f9) and 92001792 (`false data loss`, on e2c1cfca) failed with a loss before the last fixes, and are not traced.
 
 Of 3,750 seeds with a loss on the commits between these fixes, 7 failed. Afterwards, 1,600 with a loss and 950 of the default mix had no failure; 400 and 200 of them ran on the last commit.
 

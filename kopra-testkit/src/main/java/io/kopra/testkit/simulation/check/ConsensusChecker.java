@@ -138,9 +138,10 @@ final class ConsensusChecker {
 
     /**
      * Returns whether the member or a source has trimmed entries that neither of them has as rows. The resync after a forced start
-     * also lists the joining members, so their stable positions count unless one of them has the rows.
+     * also lists the joining members, so their stable positions count unless one of them has the rows. The members in {@code discardingIds} list
+     * nothing, but may have done so earlier.
      */
-    boolean lacksStableRows(int memberId) {
+    boolean lacksStableRows(int memberId, Set<Integer> discardingIds) {
         Shard record = epochs.getAdoptedRecord(memberId);
         List<Integer> sourceIds = IntStream.concat(IntStream.of(memberId), ShardRecords.streamSourceIds(record))
                 .boxed()
@@ -148,7 +149,11 @@ final class ConsensusChecker {
         List<Integer> listedIds = Stream.concat(
                         sourceIds.stream(), ShardRecords.streamJoinerIds(record).boxed())
                 .toList();
-        return lacksStableRows(listVoters(sourceIds)) || lacksStableRows(listVoters(listedIds));
+        return Stream.of(sourceIds, listedIds)
+                .flatMap(ids -> Stream.of(
+                        ids,
+                        ids.stream().filter(id -> !discardingIds.contains(id)).toList()))
+                .anyMatch(ids -> lacksStableRows(listVoters(ids)));
     }
 
     private static boolean lacksStableRows(List<VoterImage> replicas) {

@@ -24,9 +24,13 @@ final class PendingDiscards {
      * What one process has received.
      *
      * @param rowsPosition the latest rows in a listing, for which the process may drop its own
-     * @param comparedPosition the latest rows in a reply to {@code get_headers}, for which it may give up the shard
+     * @param comparedPosition the latest rows in a reply to its last {@code get_headers}, for which it may give up the shard
      */
-    private record Limits(long stablePosition, long rowsPosition, long comparedPosition) {}
+    private record Limits(long stablePosition, long rowsPosition, long comparedPosition) {
+        Limits clearComparedPosition() {
+            return new Limits(stablePosition, rowsPosition, 0);
+        }
+    }
 
     /**
      * {@code limits} are from before a fault destroyed the rows at {@code rowsNode}.
@@ -52,6 +56,7 @@ final class PendingDiscards {
     }
 
     private final Map<Integer, Limits> limitsByMemberId = new HashMap<>();
+    private final Map<Integer, Long> comparisonIdsByMemberId = new HashMap<>();
     private final List<Permit> permits = new ArrayList<>();
 
     /** By receiver and sender, the highest stable position that was sent to a running process. */
@@ -84,8 +89,19 @@ final class PendingDiscards {
         raiseLimits(receiverId, new Limits(header.getStablePosition(), getRowsPosition(header), 0));
     }
 
-    void recordComparedHeader(int receiverId, GroupHeader header) {
-        raiseLimits(receiverId, new Limits(0, 0, getRowsPosition(header)));
+    /** A process that sends a new {@code requestId} decides on the replies to that request alone. */
+    void recordComparisonRequest(int senderId, long requestId) {
+        if (!Objects.equals(comparisonIdsByMemberId.put(senderId, requestId), requestId)) {
+            limitsByMemberId.computeIfPresent(senderId, (_, limits) -> limits.clearComparedPosition());
+            permits.replaceAll(permit ->
+                    permit.memberId == senderId ? permit.replaceLimits(permit.limits.clearComparedPosition()) : permit);
+        }
+    }
+
+    void recordComparedHeader(int receiverId, long requestId, GroupHeader header) {
+        if (Objects.equals(comparisonIdsByMemberId.get(receiverId), requestId)) {
+            raiseLimits(receiverId, new Limits(0, 0, getRowsPosition(header)));
+        }
     }
 
     private static long getRowsPosition(GroupHeader header) {
@@ -105,6 +121,7 @@ final class PendingDiscards {
     void recordStop(int memberId) {
         limitsByMemberId.remove(memberId);
         sentStablePositions.row(memberId).clear();
+        comparisonIdsByMemberId.remove(memberId);
         stoppedPermits.removeIf(permit -> permit.memberId == memberId);
         permits.stream().filter(permit -> permit.memberId == memberId).forEach(stoppedPermits::add);
         permits.removeIf(permit -> permit.memberId == memberId);

@@ -110,6 +110,9 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     /** By the address of its sender and its id, the groups of each request with {@code get_headers}. */
     private final Table<String, Long, List<String>> comparedGroupIds = HashBasedTable.create();
 
+    /** The disks with a durable decision to discard them. Their nodes answer as empty ones. */
+    private final Set<Integer> discardingIds = new HashSet<>();
+
     private int lastAliasId;
 
     public SafetyChecker(SimulatedCluster cluster, ActionRegistry registry) {
@@ -147,6 +150,11 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             recordNewDisk(machine);
         }
         int memberId = getDiskId(machine);
+        if (records.getNodeRecord().hasPendingDiscard()) {
+            discardingIds.add(memberId);
+        } else if (records.hasNodeRecord()) {
+            discardingIds.remove(memberId);
+        }
         List<ShardMap> savedMaps = MembershipHistory.listSavedMaps(records);
         savedMaps.forEach(savedMap -> adoptMap(memberId, savedMap, epochs -> epochs.getVotingEpoch(memberId) == 0));
         for (GroupRecord record : RecordCodec.readRecords(records)) {
@@ -318,7 +326,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                                         getEpochs(group.getKey()).getAdoptedRecord(memberId),
                                         machine.getSite(),
                                         memberId)
-                                && group.getValue().consensus.lacksStableRows(memberId)),
+                                && group.getValue().consensus.lacksStableRows(memberId, discardingIds)),
                 "false data loss",
                 "%s reports lost rows, although a source has the rows of each group in its shards",
                 machine);
@@ -427,6 +435,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     @Override
     public void onBatchesLost(Machine machine, long lastSequence) {
         int memberId = getDiskId(machine);
+        discardingIds.remove(memberId);
         // Only this case equals a torn write. After any other loss, the node must fetch its votes from its peers.
         if (machine.hasSyncWatermark() && machine.getData().getObservedSequence() <= lastSequence) {
             for (GroupChecks checks : checksByGroupId.values()) {
@@ -482,6 +491,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
     public void onFrameSent(Machine sender, Machine receiver, Frame frame) {
         if (frame.getRoute() != Route.FROM_RELAY) {
             grantTracker.recordFrame(sender, frame);
+            frame.getNodeMessagesList().forEach(message -> recordComparisonRequest(sender, message));
             frame.getNodeMessagesList()
                     .forEach(message -> termChecker.checkReportedTerms(
                             sender.getName(), message.getLeaseReply().getTerms()));
@@ -539,20 +549,24 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         }
         for (NodeMessage message : frame.getNodeMessagesList()) {
             Handshake handshake = message.getHandshake();
-            CopyRequest request = handshake.hasHeaderRequest()
-                    ? handshake.getHeaderRequest()
-                    : message.getMembership().getCopyRequest();
-            if (request.hasGetHeaders()) {
-                comparedGroupIds.put(
-                        frame.getSenderAddress(),
-                        request.getRequestId(),
-                        request.getGetHeaders().getGroupIdsList());
-            }
             recordHeaders(
                     receiver,
                     handshake.hasHeaderReply()
                             ? handshake.getHeaderReply()
                             : message.getMembership().getCopyReply());
+        }
+    }
+
+    private void recordComparisonRequest(Machine sender, NodeMessage message) {
+        CopyRequest request = message.getHandshake().hasHeaderRequest()
+                ? message.getHandshake().getHeaderRequest()
+                : message.getMembership().getCopyRequest();
+        if (request.hasGetHeaders()) {
+            List<String> groupIds = request.getGetHeaders().getGroupIdsList();
+            comparedGroupIds.put(sender.createMember().getAddress(), request.getRequestId(), groupIds);
+            groupIds.forEach(groupId -> getChecks(groupId)
+                    .pendingDiscards
+                    .recordComparisonRequest(getDiskId(sender), request.getRequestId()));
         }
     }
 
@@ -570,7 +584,9 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
             if (!listed.getGroupId().isEmpty()) {
                 getChecks(listed.getGroupId()).pendingDiscards.recordListedHeader(receiverId, listed.getHeader());
             } else if (index < groupIds.size()) {
-                getChecks(groupIds.get(index)).pendingDiscards.recordComparedHeader(receiverId, listed.getHeader());
+                getChecks(groupIds.get(index))
+                        .pendingDiscards
+                        .recordComparedHeader(receiverId, reply.getRequestId(), listed.getHeader());
             }
         }
     }

@@ -280,7 +280,7 @@ final class LossTracker {
         for (int memberId : collectSourceIds(record)) {
             findDisk(memberId)
                     .filter(MachineData::mayLackVotes)
-                    .ifPresent(data -> incarnations.put(memberId, data.getIncarnation()));
+                    .ifPresent(data -> incarnations.put(memberId, data.getKeptIncarnation()));
         }
         List<Set<Integer>> survivorSets = memberSets.stream()
                 .<Set<Integer>>map(memberIds -> new TreeSet<>(Sets.filter(

@@ -85,6 +85,9 @@ public final class MachineData {
     /** The lost history that a fault has put back on the disks, until a recovery has read it. */
     private @Nullable WalHistory returnedHistory;
 
+    /** While a returned history is recovered: both it and the replaced one have started the incarnations after this. */
+    private int sharedIncarnation = Integer.MAX_VALUE;
+
     private long observedSequence;
 
     /** From sequence 1 on. */
@@ -101,8 +104,13 @@ public final class MachineData {
         return nodeRecord.getMemberId();
     }
 
-    int getIncarnation() {
+    private int getIncarnation() {
         return nodeRecord.getIncarnation();
+    }
+
+    /** Returns the last incarnation whose ballots are all from the history on the disk. */
+    int getKeptIncarnation() {
+        return Math.min(getIncarnation(), sharedIncarnation);
     }
 
     /** Returns the map on the disk, which has no shards if the disk is empty. */
@@ -191,6 +199,7 @@ public final class MachineData {
         lostHistories.clear();
         history = new WalHistory();
         returnedHistory = null;
+        sharedIncarnation = Integer.MAX_VALUE;
         observedSequence = 0;
         durableBatches.clear();
         shardMap = ShardMap.getDefaultInstance();
@@ -304,9 +313,13 @@ public final class MachineData {
     /** Replaces the durable batches with all those of {@code returned}. */
     private void switchHistory(WalHistory returned) {
         int firstDifferentIndex = Arrays.mismatch(durableBatches.toArray(), returned.batches.toArray());
+        int sharedCount = firstDifferentIndex < 0 ? durableBatches.size() : firstDifferentIndex;
+        int incarnation = durableBatches.subList(0, sharedCount).stream()
+                .mapToInt(batch -> batch.getNodeRecord().getIncarnation())
+                .reduce(0, Math::max);
+        sharedIncarnation = getIncarnation() > incarnation ? incarnation : Integer.MAX_VALUE;
         endHistory();
-        cluster.getObserver()
-                .onBatchesLost(machine, firstDifferentIndex < 0 ? durableBatches.size() : firstDifferentIndex);
+        cluster.getObserver().onBatchesLost(machine, sharedCount);
         durableBatches.clear();
         durableBatches.addAll(returned.batches);
         returned.restoreObservers.run();
@@ -333,6 +346,7 @@ public final class MachineData {
         unverifiedRunId = getRunId();
         cluster.getObserver().onBatchesLost(machine, keptCount);
         cluster.getLossTracker().recordLostVotes(getMemberId(), shardMap, isRestoredWithMemory);
+        sharedIncarnation = Integer.MAX_VALUE;
     }
 
     /** Sets the data aside and restarts the node, as the server does. */

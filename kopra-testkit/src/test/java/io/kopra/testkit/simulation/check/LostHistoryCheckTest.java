@@ -4,6 +4,7 @@ import static io.kopra.testkit.simulation.check.ViolationAssertions.assertViolat
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Counters;
 import io.kopra.api.KeyRanges;
@@ -18,6 +19,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.proto.AcceptedEntries;
 import io.kopra.core.proto.Ballot;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Effects;
@@ -115,6 +117,28 @@ class LostHistoryCheckTest {
 
         assertViolates("stale read", () -> answerRead(Ledger.createRead(Consistency.CURRENT), first, 0));
         assertViolates("agreement", () -> commitState(rival, 1, 2));
+    }
+
+    /** Seed 96000592. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void acceptsASecondEntryInABallotOnlyIfALossHasErasedItsIncarnation(int keptIncarnation) {
+        GroupRecord.Builder record = GroupRecord.newBuilder();
+        AcceptedEntries.Builder accepted = record.getAcceptedBuilder()
+                .setBallot(Ballot.newBuilder().setRound(2).setMemberId(1).setIncarnation(2))
+                .setFirstPosition(2)
+                .addEntries(createEntry(lost));
+        syncRecord(1, record);
+        accepted.setEntries(0, createEntry(rival));
+        checker.onBatchesLost(getMachine(1), backupSequence);
+        checker.onLossPermitted(
+                new PermittedLoss(Cause.MAJORITY_ROLLBACK, shard, List.of(ALL_MEMBERS), Map.of(1, keptIncarnation)));
+
+        if (keptIncarnation < 2) {
+            syncRecord(1, record);
+        } else {
+            assertViolates("agreement", () -> syncRecord(1, record));
+        }
     }
 
     @Test
@@ -361,23 +385,28 @@ class LostHistoryCheckTest {
     @ParameterizedTest
     @CsvSource({"BEFORE_FAULT, true", "BEFORE_RESTART, false", "AFTER_FAULT, false"})
     void excusesASetAsideDiskOnlyIfItsProcessComparedItBeforeTheFault(Delivery delivery, boolean isExcused) {
-        Frame.Builder comparison = createListing(1, false).toBuilder()
-                .setSenderAddress(getMachine(2).createMember().getAddress());
-        comparison
-                .getNodeMessagesBuilder(0)
-                .getMembershipBuilder()
-                .getCopyReplyBuilder()
-                .getHeaderPageBuilder()
-                .getHeadersBuilder(0)
-                .clearGroupId();
-        comparison
-                .addNodeMessagesBuilder(0)
-                .getHandshakeBuilder()
-                .getHeaderRequestBuilder()
-                .getGetHeadersBuilder()
-                .addGroupIds(GROUP_ID);
+        requestComparison(1);
 
-        destroyRowsAround(delivery, 2, comparison.build(), () -> checker.onDisksWiped(getMachine(1), WipeCause.FAULT));
+        destroyRowsAround(
+                delivery, 2, createComparisonReply(1), () -> checker.onDisksWiped(getMachine(1), WipeCause.FAULT));
+        checker.onProcessStopped(getMachine(2));
+        checker.onDisksWiped(getMachine(2), WipeCause.SET_ASIDE);
+
+        assertDiscardIsExcused(isExcused);
+    }
+
+    /** The events are a request with that id, the reply to request 1, and the fault. */
+    @ParameterizedTest
+    @CsvSource({"1 reply 1 fault 1, true", "1 reply 2 fault, false", "1 reply fault 2, false", "1 2 reply fault, false"
+    })
+    void excusesASetAsideDiskOnlyByAReplyToItsLastComparison(String events, boolean isExcused) {
+        for (String event : Splitter.on(' ').split(events)) {
+            switch (event) {
+                case "reply" -> checker.onFrameDelivered(getMachine(2), createComparisonReply(1));
+                case "fault" -> checker.onDisksWiped(getMachine(1), WipeCause.FAULT);
+                default -> requestComparison(Long.parseLong(event));
+            }
+        }
         checker.onProcessStopped(getMachine(2));
         checker.onDisksWiped(getMachine(2), WipeCause.SET_ASIDE);
 
@@ -494,6 +523,26 @@ class LostHistoryCheckTest {
         checker.onLostRowsReported(getMachine(3));
     }
 
+    /** Seed 96002524. */
+    @Test
+    void acceptsAReportOfLostRowsOnlyWhileTheirHolderDiscardsItsDisk() {
+        checker.onDisksWiped(getMachine(1), WipeCause.FAULT);
+        syncRecord(
+                3,
+                GroupRecord.newBuilder().addLearnedEntries(createEntry(first)).setStablePosition(1));
+        WalBatch.Builder batch = WalBatch.newBuilder();
+        batch.getNodeRecordBuilder().getPendingDiscardBuilder().setReason("rollback");
+        checker.onBatchDurable(getMachine(2), ++lastSequence, batch.build());
+
+        checker.onLostRowsReported(getMachine(3));
+
+        batch.getNodeRecordBuilder().clearPendingDiscard();
+        checker.onBatchDurable(getMachine(2), ++lastSequence, batch.build());
+        assertViolates("false data loss", () -> checker.onLostRowsReported(getMachine(3)));
+        checker.onDisksWiped(getMachine(2), WipeCause.SET_ASIDE);
+        assertViolates("unsaved commit", checker::checkDiscardedCommits);
+    }
+
     @Test
     void rejectsADivergenceAndAForkInAShardWithoutAPermittedLoss() {
         checker.onLossPermitted(new PermittedLoss(Cause.MAJORITY_ROLLBACK, 1 - shard, List.of(ALL_MEMBERS), Map.of()));
@@ -564,6 +613,30 @@ class LostHistoryCheckTest {
             case BEFORE_RESTART -> checker.onProcessStopped(getMachine(receiverId));
             case AFTER_FAULT -> checker.onFrameDelivered(getMachine(receiverId), frame);
         }
+    }
+
+    /** Member 2 asks member 1 for the group's header. */
+    private void requestComparison(long requestId) {
+        Frame.Builder frame = Frame.newBuilder();
+        frame.addNodeMessagesBuilder()
+                .getHandshakeBuilder()
+                .getHeaderRequestBuilder()
+                .setRequestId(requestId)
+                .getGetHeadersBuilder()
+                .addGroupIds(GROUP_ID);
+        checker.onFrameSent(getMachine(2), getMachine(1), frame.build());
+    }
+
+    private static Frame createComparisonReply(long requestId) {
+        Frame.Builder frame = createListing(1, false).toBuilder();
+        frame.getNodeMessagesBuilder(0)
+                .getMembershipBuilder()
+                .getCopyReplyBuilder()
+                .setRequestId(requestId)
+                .getHeaderPageBuilder()
+                .getHeadersBuilder(0)
+                .clearGroupId();
+        return frame.build();
     }
 
     private static Frame createListing(long stablePosition, boolean lacksRows) {

@@ -4,6 +4,7 @@ import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.RequestError;
+import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.cluster.FailureDetector;
 import io.kopra.core.cluster.Peer;
@@ -54,6 +55,11 @@ final class Controller {
     private boolean isConverged;
     private long inspectedVersion;
 
+    /** The last epoch of the system shard in which this node, as the executor of a recovery, has read the system group. */
+    private long readableEpoch;
+
+    private boolean isProbing;
+
     /** Each map goes to every node, so changes wait for this time, and share one. */
     private long nextUpdateNanos;
 
@@ -91,6 +97,7 @@ final class Controller {
             inspectedVersion = shardMap.getVersion();
             isConverged = ShardMaps.isConverged(shardMap);
         }
+        probeSystemGroup(shardMap);
         needsPlan |= monitor.tryProbeMembers(isConverged);
         if (isUpdating || runtime.getNowNanos() < nextUpdateNanos) {
             return;
@@ -106,6 +113,25 @@ final class Controller {
                     _ -> {});
         }
         needsPlan = false;
+    }
+
+    /** The executor of an unfinished recovery hands the map over only to a system group that has its rows. */
+    private void probeSystemGroup(ShardMap shardMap) {
+        Shard shard = ShardRecords.getSystemShard(shardMap);
+        if (shardMap.getRecoveryMemberId() == ShardRecords.NO_MEMBER
+                || isProbing
+                || readableEpoch == shard.getEpoch()
+                || ShardRecords.countVoters(shard, _ -> true) < ShardRecords.getMajority(shard)) {
+            return;
+        }
+        isProbing = true;
+        store.probeGroup(error -> {
+            isProbing = false;
+            if (error == null) {
+                readableEpoch = shard.getEpoch();
+                needsPlan = true;
+            }
+        });
     }
 
     /** Called for each commit of the system group. Its proposer may never learn of it, and then publishes no map. */
@@ -160,6 +186,7 @@ final class Controller {
                 shardMap,
                 observations,
                 oversizedShards.updateShards(shardMap, observations, runtime.getNowNanos()),
+                readableEpoch == ShardRecords.getSystemShard(shardMap).getEpoch(),
                 member -> namesWithoutSpace.add(member.getNodeName()));
         if (ProvisionalMaps.isProvisional(shardMap)) {
             return raiseVersionIfUnanswered(raiseVersionIfForced(shardMap, planned), observations);

@@ -2,6 +2,7 @@ package io.kopra.core.membership;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import io.kopra.api.proto.Backfill;
 import io.kopra.api.proto.Join;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.MemberState;
@@ -204,11 +205,16 @@ final class MapEditor {
             keepRecoveredData(formerVoter);
         }
         Shard.Builder joined = removeBackfill(shard, site);
-        joined.addBackfillsBuilder()
+        Backfill.Builder backfill = joined.addBackfillsBuilder()
                 .setSite(site)
                 .setJoinEpoch(ShardRecords.getJoinEpoch(shard, site, shard.getMemberIds(site)));
         if (formerVoter != null) {
             joined.addRetainedMemberIds(formerVoter.getMemberId());
+            if (!shard.getIsRecovering()
+                    && ShardRecords.findBackfill(shard, site) == null
+                    && ClusterVersions.getVersion(original) >= ClusterVersions.RELEASE_0_7) {
+                backfill.setRowHolderId(formerVoter.getMemberId());
+            }
         }
         shards.set(index, joined.build());
         removeCopy(index, shard.getMemberIds(site));

@@ -56,7 +56,7 @@ final class MapPlanner {
 
     /** Returns the next map, or {@code shardMap} itself if nothing can or needs to change now. */
     static ShardMap planMap(ShardMap shardMap, Observations observations) {
-        return planMap(shardMap, observations, ImmutableSetMultimap.of(), _ -> {});
+        return planMap(shardMap, observations, ImmutableSetMultimap.of(), /* isSystemGroupReadable= */ true, _ -> {});
     }
 
     /**
@@ -67,6 +67,7 @@ final class MapPlanner {
             ShardMap shardMap,
             Observations observations,
             SetMultimap<Integer, Integer> oversizedShards,
+            boolean isSystemGroupReadable,
             Consumer<Member> onWaitForSpace) {
         MapPlanner planner = new MapPlanner(shardMap, observations, oversizedShards, onWaitForSpace);
         for (Member forced : shardMap.getMembersList()) {
@@ -78,7 +79,7 @@ final class MapPlanner {
         if (ProvisionalMaps.isProvisional(shardMap)) {
             return planner.planProvisionalMap();
         }
-        planner.moves.finishSteps();
+        planner.moves.finishSteps(isSystemGroupReadable);
         planner.admitNodes();
         planner.vacateAbandonedMembers();
         planner.renewEpochs();

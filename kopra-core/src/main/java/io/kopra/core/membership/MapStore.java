@@ -121,6 +121,11 @@ final class MapStore {
         });
     }
 
+    /** Passes null to {@code onFinished} if a current read of the system group succeeds, and otherwise its error. */
+    void probeGroup(Consumer<@Nullable RequestError> onFinished) {
+        submitRequest(createRead(), false, onFinished, _ -> onFinished.accept(null));
+    }
+
     private static Request.Builder createRead() {
         return Request.newBuilder()
                 .setRead(ReadRequest.newBuilder()
@@ -147,7 +152,7 @@ final class MapStore {
     void forceMap(UnaryOperator<ShardMap> change, Consumer<@Nullable RequestError> onFinished) {
         ShardMap successor = tryChange(change, onFinished);
         if (successor != null) {
-            runtime.clusterVersion().raiseVersion(ClusterVersions.getVersion(successor), "The cluster");
+            host.raiseClusterVersion(ClusterVersions.getVersion(successor));
             batches.saveShardMap(successor);
             batches.runAfterSync(() -> {
                 publishMap(successor);

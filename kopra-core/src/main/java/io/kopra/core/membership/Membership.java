@@ -66,6 +66,8 @@ public final class Membership {
     public interface Host {
         void submitCall(Call call, Consumer<Response> onResponse);
 
+        void raiseClusterVersion(int version);
+
         /** Switches to a newer map. Never called in the middle of other protocol work. */
         void adoptShardMap(ShardMap shardMap);
     }
@@ -198,6 +200,11 @@ public final class Membership {
 
     public FallbackState getFallbackState() {
         return reconfigurationAcceptor.getState();
+    }
+
+    /** A resync may still find groups without rows. */
+    public Map<Integer, Long> collectBackfilledJoinEpochs() {
+        return resync == null ? copier.collectBackfilledJoinEpochs() : Map.of();
     }
 
     public Map<Integer, Long> getCopiedJoinEpochs() {

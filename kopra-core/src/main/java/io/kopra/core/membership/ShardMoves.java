@@ -121,8 +121,12 @@ final class ShardMoves {
                         .count());
     }
 
-    /** Ends the steps whose members have reported their completion. */
-    void finishSteps() {
+    /**
+     * Ends the steps whose members have reported their completion.
+     *
+     * @param isSystemGroupReadable the executor of a recovery has read the system group in its shard's present epoch
+     */
+    void finishSteps(boolean isSystemGroupReadable) {
         for (int index = 0; index < shardMap.getShardsCount(); index++) {
             Shard shard = shardMap.getShards(index);
             for (Join join : shard.getJoinsList()) {
@@ -140,8 +144,10 @@ final class ShardMoves {
         }
         Shard systemShard = editor.getShard(ShardRecords.computeSystemShard(shardMap));
         // A joining member may be the only one with the system group's rows, without which no map could end its join.
+        // If no voter has them, only a later joiner can recover them, and no map could admit it.
         if (ShardRecords.countVoters(systemShard, _ -> true) >= ShardRecords.getMajority(systemShard)
-                && ShardRecords.streamJoinerIds(systemShard).findAny().isEmpty()) {
+                && ShardRecords.streamJoinerIds(systemShard).findAny().isEmpty()
+                && (!systemShard.getIsRecovering() || isSystemGroupReadable)) {
             editor.setRecoveryMemberId(ShardRecords.NO_MEMBER);
         }
     }

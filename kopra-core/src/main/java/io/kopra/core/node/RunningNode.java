@@ -174,7 +174,8 @@ final class RunningNode implements Membership.Host {
                 check,
                 membership::handleRestart,
                 this::handleProvenLoss,
-                membership::getFallbackState);
+                membership::getFallbackState,
+                membership::collectBackfilledJoinEpochs);
         generationRequester = new GenerationRequester(
                 topology, messenger, batches, peerRecords, runId, check, membership::handleGenerationRequest);
         topology.getGenerationGate()
@@ -575,7 +576,8 @@ final class RunningNode implements Membership.Host {
     }
 
     /** An open frame has the previous version in its header, so it must get no further message. */
-    void raiseClusterVersion(int version) {
+    @Override
+    public void raiseClusterVersion(int version) {
         if (!runtime.clusterVersion().isAtLeast(version)) {
             runtime.clusterVersion().raiseVersion(version, "The cluster");
             messenger.flushFrames(Long.MAX_VALUE);

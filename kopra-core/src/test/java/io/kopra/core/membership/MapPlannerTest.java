@@ -795,6 +795,7 @@ class MapPlannerTest {
                 shardMap,
                 new Observations(reports, downIds, deadIds, requests, Map.of(), skippedIds),
                 ImmutableSetMultimap.of(),
+                /* isSystemGroupReadable= */ true,
                 member -> namesWithoutSpace.add(member.getNodeName()));
         joinCount += (int) shardMap.getShardsList().stream()
                 .flatMap(shard -> shard.getJoinsList().stream())

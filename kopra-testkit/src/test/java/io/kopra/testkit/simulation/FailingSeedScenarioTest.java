@@ -17,14 +17,23 @@ import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.core.model.MapBranches;
+import io.kopra.core.model.NodeSettings.Timing;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.MembershipMessage;
+import io.kopra.junit.KnownBug;
+import io.kopra.testkit.simulation.cluster.ClusterObserver;
+import io.kopra.testkit.simulation.cluster.ClusterSettings;
 import io.kopra.testkit.simulation.cluster.LinkRule;
 import io.kopra.testkit.simulation.cluster.Machine;
+import io.kopra.testkit.simulation.cluster.PermittedLoss;
+import io.kopra.testkit.simulation.fault.Operator;
 import io.kopra.testkit.simulation.workload.Ledger;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The schedules of seeds that fail in release 0.6.0. Any change of the protocol gives those seeds other runs. */
 class FailingSeedScenarioTest {
@@ -69,6 +78,161 @@ class FailingSeedScenarioTest {
         script.runFor(30 * LEASE_NANOS);
 
         assertThat(forked.listCopies(learner)).isNotEmpty();
+    }
+
+    /** Seed 96000592, which failed in the checker. No peer tells a single site that it repeats an incarnation. */
+    @ParameterizedTest
+    @CsvSource({"true, 1", "false, 2"})
+    void returnedDiskReplaysAnUnsyncedEntry(boolean repeatsIncarnation, int expectedKeptIncarnation) {
+        LossScript losses = LossScript.startCluster(1);
+        ScriptedCluster script = losses.script();
+        List<Machine> machines = script.cluster.getMachines();
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        Runnable restoreFirstRun = losses.backUpDisks(machines);
+        losses.rebootMachines(machines);
+        script.commitWrite(A);
+        Runnable restoreSecondRun = losses.backUpDisks(machines);
+        script.runFor(LEASE_NANOS);
+        Runnable resumeSyncs = script.getHardware(A).hungSync.addHold();
+        script.submit(A, script.createWrite(GROUP_ID));
+        script.runFor(LEASE_NANOS / 10);
+        Runnable restoreUnsyncedEntry = losses.backUpDisks(machines);
+        (repeatsIncarnation ? restoreFirstRun : restoreSecondRun).run();
+        resumeSyncs.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.commitWrites(A, List.of(GROUP_ID), 3);
+        List<PermittedLoss> permittedLosses = new ArrayList<>();
+        script.cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onLossPermitted(PermittedLoss loss) {
+                permittedLosses.add(loss);
+            }
+        });
+
+        restoreUnsyncedEntry.run();
+
+        losses.repairAndAuditCluster();
+        assertThat(permittedLosses.getFirst().rolledBackIncarnations()).containsEntry(1, expectedKeptIncarnation);
+    }
+
+    /** Seed 95013232. The witness's join gives the system shard a majority of voters, and none of them has its group's rows. */
+    @Test
+    void recoveryKeepsItsExecutorUntilTheSystemGroupHasRows() {
+        LossScript losses = loseSystemGroupRowsDuringJoin();
+        ScriptedCluster script = losses.script();
+        Runnable deliverProbes = script.addRule(
+                transmission -> transmission.dropMembershipMessages(message -> !message.hasSummaryRequest()
+                        && !message.hasResyncSummary()
+                        && !message.hasCopyRequest()
+                        && !message.hasCopyReply()));
+        new Operator(script.cluster).pollCluster();
+        script.runUntil(() -> new MoveScript(script).getShard().getIsRecovering());
+
+        deliverProbes.run();
+
+        new MoveScript(script).auditCluster();
+    }
+
+    /** A fallback makes the witness a voter before the command arrives. */
+    @Test
+    @KnownBug(name = "recover_needs_lost_system_group", failure = "the awaited condition")
+    void recoveryStartsIfTheSurvivingMajorityLacksTheRowsOfTheSystemGroup() {
+        ScriptedCluster script = loseSystemGroupRowsDuringJoin().script();
+
+        new Operator(script.cluster).pollCluster();
+
+        script.runUntil(() -> new MoveScript(script).getShard().getIsRecovering());
+    }
+
+    /** Two voters are restored and two are wiped, while the witness of site d joins with the later log of the system group. */
+    private static LossScript loseSystemGroupRowsDuringJoin() {
+        LossScript losses = new LossScript(new ScriptedCluster(
+                Timing.DEFAULT, new ClusterSettings.Topology(List.of(1, 1, 1, 1, 1), 1 << B | 1 << D, 1), 1 << 20));
+        ScriptedCluster script = losses.script();
+        MoveScript moves = new MoveScript(script);
+        script.cluster.startNodes();
+        script.runFor(LEASE_NANOS);
+        script.commitWrite(A);
+        moves.commitChange(MembershipChange.newBuilder().setDeclareRollback(true));
+        script.runFor(LEASE_NANOS);
+        Runnable restoreSurvivors = losses.backUpDisks(script.cluster.getMachines(List.of(A, B)));
+        moves.commitChange(MembershipChange.newBuilder().setDeclareRollback(true));
+        Runnable finishJoins = moves.holdJoins();
+        script.getMachine(D).getData().wipeDisks().run();
+        script.runUntil(() -> moves.getShard().getJoinsCount() > 0);
+        script.runFor(3 * LEASE_NANOS);
+        script.cluster
+                .getMachines(List.of(C, E))
+                .forEach(machine -> machine.getData().wipeDisks().run());
+        restoreSurvivors.run();
+        finishJoins.run();
+        return losses;
+    }
+
+    /** The rebooted voter waits for the old disk, so no map can end the backfill. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oldDiskIsRebuiltOnlyIfTheBackfillOfAPeerIsComplete(boolean isBackfillComplete) {
+        LossScript losses = LossScript.startCluster(1, List.of(1, 1, 1));
+        ScriptedCluster script = losses.script();
+        MoveScript moves = new MoveScript(script);
+        script.commitWrite(A);
+        moves.setFullSites("a", "c");
+        script.runFor(LEASE_NANOS);
+        Runnable finishBackfills = isBackfillComplete ? moves.holdBackfills() : moves.dropRowRequests();
+        moves.rebuildVotes(C);
+        Runnable restoreDisk = losses.backUpDisks(List.of(script.getMachine(A)));
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+        assertThat(moves.getShard().getBackfillsList()).hasSize(1);
+
+        restoreDisk.run();
+        script.getMachine(B).cutPower().run();
+
+        if (isBackfillComplete) {
+            finishBackfills.run();
+            moves.auditCluster();
+        } else {
+            script.runFor(10 * LEASE_NANOS);
+            assertThat(script.getMachine(A).getStatus().getWaitingReason()).contains("keeps its old data");
+        }
+    }
+
+    /** Seed 95006451. The rebooted voters serve no rows, so the backfill of a move waits for the old disk too. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oldDiskIsRebuiltOnlyIfTheFormerVoterOfABackfillAnswers(boolean isFormerVoterRunning) {
+        LossScript losses = LossScript.startCluster(2, List.of(1, 1, 1));
+        ScriptedCluster script = losses.script();
+        MoveScript moves = new MoveScript(script);
+        for (String groupId : ScriptedCluster.listGroupIds(8)) {
+            new ForkedCluster(script).commitPlacement(groupId, A, List.of(A, C));
+        }
+        script.runFor(LEASE_NANOS);
+        Runnable deliverRows = moves.dropRowRequests();
+        List.of(0, 1).forEach(moves::skipLearner);
+        Machine added = script.cluster.addMachine(C);
+        moves.commitChange(MembershipChange.newBuilder().setAdd(added.createMember()));
+        script.runUntil(
+                () -> moves.getLatestMap().getShardsList().stream().anyMatch(shard -> shard.getBackfillsCount() > 0));
+        script.runFor(LEASE_NANOS);
+        Runnable restoreDisk = losses.backUpDisks(List.of(script.getMachine(A)));
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+
+        restoreDisk.run();
+        script.getMachine(B).cutPower().run();
+        Runnable startFormerVoter = script.getMachine(C).cutPower();
+        deliverRows.run();
+
+        if (isFormerVoterRunning) {
+            startFormerVoter.run();
+            moves.auditCluster();
+        } else {
+            script.runFor(10 * LEASE_NANOS);
+            assertThat(script.getMachine(A).getStatus().getWaitingReason()).contains("keeps its old data");
+        }
     }
 
     /** Seed 52012986. */

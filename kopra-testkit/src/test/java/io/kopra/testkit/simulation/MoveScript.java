@@ -95,6 +95,11 @@ record MoveScript(ScriptedCluster script) {
         return editReports(MemberReport.Builder::clearCopiedJoinEpochs);
     }
 
+    /** Keeps every backfill in the map until the returned action runs. */
+    Runnable holdBackfills() {
+        return editReports(MemberReport.Builder::clearBackfilledJoinEpochs);
+    }
+
     /** Starts the cutover of {@code shard} with an empty learner. A report can be outdated, so no join relies on it. */
     void skipLearner(int shard) {
         script.dropCopyMessages(

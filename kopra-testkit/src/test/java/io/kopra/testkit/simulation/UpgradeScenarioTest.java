@@ -189,8 +189,26 @@ class UpgradeScenarioTest {
         script.runFor(2 * LEASE_NANOS);
         assertThat(moves.getLatestMap().getRecoveryMemberId()).isEqualTo(D + 1);
 
+        Machine executor = script.getMachine(D);
+        List<Long> oldFrameSendNanos = new ArrayList<>();
+        script.addRule(transmission -> {
+            if (transmission.getSender().equals(executor)
+                    && transmission.getFrame().getClusterVersion() == OLD_BUILD.highest()) {
+                oldFrameSendNanos.add(script.getNowNanos());
+            }
+        });
+        // The lazy messages that announce this commit are in open frames.
+        script.submit(D, script.createWrite("led-by-executor")).awaitResponse();
+        oldFrameSendNanos.clear();
+        long raiseNanos = script.getNowNanos();
+        // The adoption of the map sends the open frames too, after its sync.
+        script.cluster
+                .getScheduler()
+                .scheduleAfter(LEASE_NANOS / 10, executor.getHardware().hungSync.addHold());
+
         assertThat(finalizeUpgrade(D, A, B, C, D, E)).isNull();
 
+        assertThat(oldFrameSendNanos).isNotEmpty().allMatch(sendNanos -> sendNanos - raiseNanos < 2_000_000);
         deliverCopies.run();
         VersionChecker.awaitOneVersion(script.cluster);
         assertThat(getStatus(A).getClusterVersion()).isEqualTo(NEW_BUILD.highest());

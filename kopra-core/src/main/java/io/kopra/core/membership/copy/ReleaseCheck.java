@@ -177,10 +177,23 @@ final class ReleaseCheck {
     /** Every majority without a backfill can rebuild the rows of each committed position. */
     private boolean hasEnoughReplies() {
         Shard record = getRecord();
-        return listUnansweredSources().stream().allMatch(source -> isSilentJoiner(source.getMemberId()))
+        return (listUnansweredSources().stream().allMatch(source -> isSilentJoiner(source.getMemberId()))
+                        && !awaitsBackfill(record))
                 || (!record.getIsRecovering()
                         && ShardRecords.countIntactSources(record, repliesByMemberId::containsKey)
                                 >= ShardRecords.getMajority(record));
+    }
+
+    /** A retained copy may have the rows that the other sources lack. No map replaces this source before that backfill ends. */
+    private boolean awaitsBackfill(Shard record) {
+        return !record.getIsRecovering()
+                && record.getBackfillsList().stream()
+                        .anyMatch(backfill -> record.getRetainedMemberIdsList().contains(backfill.getRowHolderId()))
+                && context.shardMap().get().getMembersList().stream()
+                        .anyMatch(member -> member.getAddress()
+                                        .equals(context.runtime().settings().address())
+                                && ShardRecords.getSourceId(record, member.getSite()) == member.getMemberId()
+                                && ShardRecords.findBackfill(record, member.getSite()) == null);
     }
 
     /** A joiner of a recovery may have ended too, and wait for this node. Without its headers, more groups may be saved. */

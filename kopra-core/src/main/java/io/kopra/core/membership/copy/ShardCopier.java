@@ -93,7 +93,13 @@ public final class ShardCopier {
         }
         report.putAllCopiedJoinEpochs(copiedJoinEpochs)
                 .addAllLearnedShards(
-                        Maps.filterValues(learners, ShardLearner::isReady).keySet());
+                        Maps.filterValues(learners, ShardLearner::isReady).keySet())
+                .putAllBackfilledJoinEpochs(collectBackfilledJoinEpochs());
+    }
+
+    /** Returns, by shard, the epoch of each join for which this node has all rows. */
+    public Map<Integer, Long> collectBackfilledJoinEpochs() {
+        Map<Integer, Long> joinEpochs = new TreeMap<>();
         for (int shard = 0; shard < topology.getShardMap().getShardsCount(); shard++) {
             Shard record = context.getRecord(shard);
             Backfill backfill = ShardRecords.findBackfill(record, topology.getSite());
@@ -102,9 +108,10 @@ public final class ShardCopier {
                             ? backfill.getJoinEpoch()
                             : copiedJoinEpochs.getOrDefault(shard, 0L);
             if (joinEpoch != 0 && context.replicaLog().getBackfills().isComplete(shard)) {
-                report.putBackfilledJoinEpochs(shard, joinEpoch);
+                joinEpochs.put(shard, joinEpoch);
             }
         }
+        return joinEpochs;
     }
 
     private void reviewLearner(int shard) {

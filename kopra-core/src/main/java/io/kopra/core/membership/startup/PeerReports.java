@@ -1,9 +1,11 @@
 package io.kopra.core.membership.startup;
 
+import io.kopra.api.proto.Backfill;
 import io.kopra.api.proto.Shard;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.core.proto.NodeRecord;
 import io.kopra.core.proto.ProgressReport;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,9 @@ import java.util.stream.IntStream;
 final class PeerReports {
     private final NodeRecord nodeRecord;
     private final Map<Integer, ProgressReport> reportsByMemberId = new TreeMap<>();
+
+    /** From each member's last answer, also if that reports a loss on this disk. */
+    private final Map<Integer, Map<Integer, Long>> backfilledJoinEpochsByMemberId = new HashMap<>();
 
     /** The members at whose address an empty node has answered. */
     private final Set<Integer> emptyIds = new HashSet<>();
@@ -44,6 +49,11 @@ final class PeerReports {
         }
     }
 
+    void recordBackfills(ProgressReport report) {
+        backfilledJoinEpochsByMemberId.put(
+                report.getQuery().getReceiverMemberId(), report.getBackfilledJoinEpochsMap());
+    }
+
     void skipMembers(List<Integer> memberIds) {
         skippedIds.addAll(memberIds);
     }
@@ -68,6 +78,21 @@ final class PeerReports {
     boolean hasPassedCheck(int memberId) {
         return getReport(memberId).getSenderRunId() != 0
                 && !getReport(memberId).getHasOldDisk()
+                && !emptyIds.contains(memberId);
+    }
+
+    /** Returns whether the voter of the backfill's site in shard {@code index} reports that it has all its rows. */
+    boolean isBackfillComplete(Shard shard, int index, Backfill backfill) {
+        return backfilledJoinEpochsByMemberId
+                        .getOrDefault(ShardRecords.getVoterId(shard, backfill.getSite()), Map.of())
+                        .getOrDefault(index, 0L)
+                == backfill.getJoinEpoch();
+    }
+
+    /** Returns whether the member runs, and has no record of this node. */
+    boolean lacksRecord(int memberId) {
+        return getReport(memberId).getSenderRunId() != 0
+                && getReport(memberId).getRecord().getIncarnation() == 0
                 && !emptyIds.contains(memberId);
     }
 

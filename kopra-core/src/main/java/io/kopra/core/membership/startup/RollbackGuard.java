@@ -53,6 +53,7 @@ public final class RollbackGuard {
     private final IntConsumer onRestart;
     private final Consumer<String> onLoss;
     private final Supplier<FallbackState> fallbackState;
+    private final Supplier<Map<Integer, Long>> backfilledJoinEpochs;
     private final Map<Integer, Challenge> challengesByMemberId = new HashMap<>();
 
     /** By skipped member, when it first reported a loss on this disk from its resync. */
@@ -78,7 +79,8 @@ public final class RollbackGuard {
             StartupCheck check,
             IntConsumer onRestart,
             Consumer<String> onLoss,
-            Supplier<FallbackState> fallbackState) {
+            Supplier<FallbackState> fallbackState,
+            Supplier<Map<Integer, Long>> backfilledJoinEpochs) {
         this.runtime = runtime;
         this.topology = topology;
         this.messenger = messenger;
@@ -90,6 +92,7 @@ public final class RollbackGuard {
         this.onRestart = onRestart;
         this.onLoss = onLoss;
         this.fallbackState = fallbackState;
+        this.backfilledJoinEpochs = backfilledJoinEpochs;
         sender = new DirectSender(runtime, nodeRecord.getMemberId());
     }
 
@@ -146,7 +149,10 @@ public final class RollbackGuard {
         sender.sendReport(
                 frame,
                 topology.getShardMap(),
-                createReport(memberId).setQuery(query).setFallbackState(fallbackState.get()));
+                createReport(memberId)
+                        .setQuery(query)
+                        .setFallbackState(fallbackState.get())
+                        .putAllBackfilledJoinEpochs(query.getIsRolledBack() ? backfilledJoinEpochs.get() : Map.of()));
         requestMapIfOrphaned(frame);
     }
 

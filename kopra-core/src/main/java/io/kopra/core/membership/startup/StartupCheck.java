@@ -1,6 +1,7 @@
 package io.kopra.core.membership.startup;
 
 import com.google.protobuf.ByteString;
+import io.kopra.api.proto.Backfill;
 import io.kopra.api.proto.Member;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
@@ -36,6 +37,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -400,6 +402,9 @@ public final class StartupCheck {
     }
 
     private void handleReport(Frame frame, ProgressReport report) {
+        if (report.getQuery().getRunId() == runId) {
+            reports.recordBackfills(report);
+        }
         String loss = Runs.findLoss(nodeRecord, lastSequence, report.getRecord(), frame.getSenderAddress());
         if (loss == null) {
             if (report.getRecord().getMemberId() == getMemberId()
@@ -450,13 +455,36 @@ public final class StartupCheck {
     }
 
     private boolean canBeRebuilt() {
-        return storedShards.stream()
-                .filter(shard -> ShardRecords.getSourceId(shard, nodeRecord.getSite()) == getMemberId())
-                .allMatch(shard -> ShardRecords.countIntactSources(
-                                shard,
-                                id -> reports.hasPassedCheck(id)
-                                        || contradictions.getMemberIds().contains(id))
+        return IntStream.range(0, shardMap.getShardsCount())
+                .filter(index ->
+                        ShardRecords.getSourceId(shardMap.getShards(index), nodeRecord.getSite()) == getMemberId())
+                .mapToObj(this::removeCoveredBackfills)
+                .allMatch(shard -> ShardRecords.countIntactSources(shard, this::isUsableSource)
                         >= ShardRecords.getMajority(shard));
+    }
+
+    /** A peer that has discarded its record for a withdrawn forced start of this node can no longer contradict it. */
+    private boolean isUsableSource(int memberId) {
+        return reports.hasPassedCheck(memberId)
+                || contradictions.getMemberIds().contains(memberId)
+                || (nodeRecord.getNeedsResetToken() && reports.lacksRecord(memberId));
+    }
+
+    /**
+     * Returns the shard's record without the backfills of sites that have all their rows. The transfer, and the map that ends it,
+     * may need voters whose resync waits for this node.
+     */
+    private Shard removeCoveredBackfills(int index) {
+        Shard shard = shardMap.getShards(index);
+        List<Backfill> uncovered = shard.getBackfillsList().stream()
+                .filter(backfill -> !reports.isBackfillComplete(shard, index, backfill))
+                .filter(backfill -> shard.getIsRecovering()
+                        || !shard.getRetainedMemberIdsList().contains(backfill.getRowHolderId())
+                        || !isUsableSource(backfill.getRowHolderId()))
+                .toList();
+        return uncovered.size() == shard.getBackfillsCount()
+                ? shard
+                : shard.toBuilder().clearBackfills().addAllBackfills(uncovered).build();
     }
 
     private List<String> listContradictingNames() {

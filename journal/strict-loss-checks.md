@@ -116,6 +116,8 @@ Any change of the protocol redraws the seeds. Each was traced on its own build, 
 | 92001501 | [recovery_executor_removes_itself](bugs/recovery_executor_removes_itself.md) |
 | 91003656 | [forced_node_blocks_backfill](bugs/forced_node_blocks_backfill.md), by its script |
 | 95005107, 95014041 | [promoted_witness_skips_last_entries](bugs/promoted_witness_skips_last_entries.md) |
+| 95006451 (default mix) | [old_disk_waits_for_backfill](bugs/old_disk_waits_for_backfill.md) |
+| 95013232 (default mix) | [recovery_hands_map_to_group_without_rows](bugs/recovery_hands_map_to_group_without_rows.md) |
 
 | Seeds | Error of the checks | Rule now |
 |---|---|---|
@@ -129,10 +131,14 @@ Any change of the protocol redraws the seeds. Each was traced on its own build, 
 | 82005335 | Grants to a joiner's erased incarnation counted for its repetition | Grants end when their holder's disk loses batches |
 | 82015510, 82017240 | `select-map` made an empty node sync its first batch, so the checks followed its disk as member 0 | A disk is followed from its first batch with a member id |
 | 81004159, 82000963, 91002122 | A true report of lost rows rested on a joiner, or came from a former voter | Both count |
+| 96000592 | After successive restores, a single site repeated an incarnation, which no peer could tell it. The earlier disk returned, and replayed an unsynced entry under a ballot that the replaced history had used too | A permitted loss by a returned disk ends the ballots of the incarnations that both histories have started since they split |
+| 96002524 | A node had begun to discard its disk, on the word of a peer that was rolled back just afterwards. It answered as an empty node, so that peer's report of lost rows was true | A report need not count a disk with a durable decision to discard it. Its commits must still be saved |
 | 92000149 | A lost map had ended an intact node's votes in a shard, and the surviving one named it as a voter | It may be rebuilt. That excuses no loss |
 | 92000508 | `recover` met a later map than its node had at first, and reset one more shard | That shard may have a new token |
 | 93002683 | A lost map returned with its unfinished recovery | That requires no second token |
 | 93002410 | An eviction went unnoticed, because a lost map had a higher version | A new epoch counts too |
+
+A release counts only the replies to the last comparison that its process has requested.
 
 The last four rules and the one for former voters have no test of their own.
 
@@ -141,13 +147,7 @@ Seeds 94002175 and 93000049 show [silent_joiner_brings_lost_history](bugs/silent
 Seed 94002708, with a loss on 4fc932f9, still violates `lost commit`, and is not decided. Restored voters committed, and a lost map then returned with a voter that had a longer log.
 The shorter side was reset for it. The product may be unable to avoid that, as in `both_map_branches_accept_commits`, but the checks permit no loss there.
 
-On 8aa7df5c, 4,000 default seeds from 95000000 passed, and three of 3,000 with a loss from 96000000 failed.
-
-| Seed | Violation |
-|---|---|
-| 96000592 | `agreement`: a single site accepts a second entry for one position in one ballot, after successive restores of its disks |
-| 96001288 | `unsaved commit`, an error of the checks that the table above explains |
-| 96002524 | `false data loss` |
+On 8aa7df5c, 4,000 default seeds from 95000000 passed, and three of 3,000 with a loss from 96000000 failed. Those are errors of the checks, and are in the table above.
 
 Seeds 94004349 (`unsaved commit`, on 4fc932f9) and 92001792 (`false data loss`, on e2c1cfca) failed with a loss before the last fixes, and are not traced.
 

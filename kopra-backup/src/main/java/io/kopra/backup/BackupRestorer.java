@@ -208,7 +208,8 @@ public record BackupRestorer(
                 .setIsClusterRestore(true);
         if (isOtherCluster()) {
             settings.addAllSourceSiteNames(backup.getManifest().getSiteNamesList())
-                    .setSiteCount(shardMap.getSitesCount());
+                    .setSiteCount(shardMap.getSitesCount())
+                    .setIsPlacementForRestore(shardMap.getClusterVersion() >= ADDS_RECORDS_CLUSTER_VERSION);
             shardMap.getSitesList().stream()
                     .filter(site -> !site.getIsWitnessOnly())
                     .forEach(site -> settings.addPlacementSites(site.getName()));

@@ -27,6 +27,7 @@ import io.kopra.backup.storage.MemoryBudget;
 import io.kopra.client.CommitOutcome;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -47,7 +48,9 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
                     : stored.readBatch((int) index, reservation);
             client.awaitBandwidth(chunk.getSerializedSize());
             if (index == 0 && !entry.getIsUnwritten()) {
-                restorePlacement(entry.getGroupId(), chunk);
+                createPlacement(settings, chunk)
+                        .ifPresent(placement -> client.executeCommit(
+                                entry.getGroupId(), CommitRequest.newBuilder().setSetPlacement(placement)));
             }
             RestoreChunk.Builder request = createRequest(settings.getTemplate(), chunk, receiverMarks)
                     .setChunkIndex(index)
@@ -163,19 +166,20 @@ public record GroupRestorer(GroupClient client, Repository repository, RestoreGr
                 .noneMatch(mark -> DeliveryMarks.coversMessage(mark, DeliveryMarks.getMessageId(message)));
     }
 
-    /** Does nothing if the cluster lacks one of the group's sites, or stores no rows there. */
-    private void restorePlacement(String groupId, GroupChunk chunk) {
+    /** Returns no placement if the cluster lacks one of the group's sites, or stores no rows there. */
+    static Optional<SetPlacement> createPlacement(RestoreGroups settings, GroupChunk chunk) {
         List<String> fullSites = IntStream.range(0, settings.getSourceSiteNamesCount())
                 .filter(site -> (chunk.getFullSites() >> site & 1) != 0)
                 .mapToObj(settings::getSourceSiteNames)
                 .toList();
         if (fullSites.size() > settings.getSiteCount() / 2
                 && settings.getPlacementSitesList().containsAll(fullSites)) {
-            SetPlacement.Builder placement = SetPlacement.newBuilder()
+            return Optional.of(SetPlacement.newBuilder()
                     .setHomeSite(settings.getSourceSiteNames(chunk.getHomeSite()))
                     .addAllFullSites(fullSites)
-                    .setIsForRestore(true);
-            client.executeCommit(groupId, CommitRequest.newBuilder().setSetPlacement(placement));
+                    .setIsForRestore(settings.getIsPlacementForRestore())
+                    .build());
         }
+        return Optional.empty();
     }
 }

@@ -17,7 +17,9 @@ import io.kopra.api.proto.GroupChunk;
 import io.kopra.api.proto.RequestError;
 import io.kopra.api.proto.Response;
 import io.kopra.api.proto.RestoreChunk;
+import io.kopra.api.proto.RestoreGroups;
 import io.kopra.api.proto.Row;
+import io.kopra.api.proto.SetPlacement;
 import io.kopra.client.CommitOutcome.Committed;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -78,6 +80,22 @@ class GroupRestorerTest {
 
     private static RestoreChunk createRequest(GroupChunk.Builder chunk) {
         return GroupRestorer.createRequest(TEMPLATE, chunk.build(), Map.of()).build();
+    }
+
+    @Test
+    void placementHasOnlyFieldsOfTheEarlierReleaseUnlessTheSettingsPermitMore() {
+        RestoreGroups.Builder settings = RestoreGroups.newBuilder()
+                .addSourceSiteNames("a")
+                .addPlacementSites("a")
+                .setSiteCount(1);
+        GroupChunk chunk = GroupChunk.newBuilder().setFullSites(1).build();
+        SetPlacement.Builder expected =
+                SetPlacement.newBuilder().setHomeSite("a").addFullSites("a");
+
+        assertThat(GroupRestorer.createPlacement(settings.build(), chunk)).contains(expected.build());
+        assertThat(GroupRestorer.createPlacement(
+                        settings.setIsPlacementForRestore(true).build(), chunk))
+                .contains(expected.setIsForRestore(true).build());
     }
 
     @Test

@@ -1,8 +1,8 @@
 package io.kopra.core.environment;
 
+import com.google.common.util.concurrent.Futures;
 import io.kopra.core.proto.WalBatch;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /**
@@ -72,7 +72,7 @@ public interface Storage {
 
     /** Completes when no file has data that the written batches have deleted or replaced. */
     default Future<Void> eraseDeletedData() {
-        return CompletableFuture.completedFuture(null);
+        return Futures.immediateVoidFuture();
     }
 
     /** Returns by how much the store can grow before {@link #isDiskFull}. */

@@ -71,7 +71,7 @@ public interface Storage {
     }
 
     /** Completes when no file has data that the written batches have deleted or replaced. */
-    default Future<Void> eraseDeletedData() {
+    default Future<?> eraseDeletedData() {
         return Futures.immediateVoidFuture();
     }
 

@@ -46,7 +46,7 @@ A bug's name links to its entry, which has the full argument.
 | [`revocation_is_not_everywhere`](bugs/revocation_is_not_everywhere.md) | Limit | Each such process has the files and messages of a run without the revocation, in which it must accept the key |
 | `table_write_trusts_stored_schema` | Attempt failed | [Entries under the condition of a registration](bugs/global_index_misses_rows_after_restore.md#conditional-entries) were lost for groups of 0.6.0, and still created the forged receiver |
 | `backup_keeps_unrecognized_result` | Limit | [No comparison](bugs/backup_keeps_deleted_row_in_result.md) recognizes every function of a value. Omitting results without that evidence breaks the promise that a resend gets its first result |
-| [`results_keep_deleted_rows`](bugs/results_keep_deleted_rows.md) | Fix to try | The proof holds for named ids, which are promised their result for ever. Let the sweep expire the generated ids of an idle group |
+| [`results_keep_deleted_rows`](bugs/results_keep_deleted_rows.md) | Limit | The proof holds for named ids, which are promised their result for ever. The generated ids of an idle group now expire if a result has quoted a row. Doing so in the other groups would cost a commit in each, and was not built |
 | `global_index_keeps_deleted_values` | Attempt failed | [`erase-deleted` deletes the entries of registered groups](bugs/global_index_misses_rows_after_restore.md#erasure). Deleting them [in the node](bugs/global_index_misses_rows_after_restore.md#why-it-was-undone), with no command, failed. For an unregistered deleted group, no stored definition need remain that tells its entries from an application's rows |
 | [`set_aside_keeps_deleted_group`](bugs/set_aside_keeps_deleted_group.md) | Fix to try | The argument holds only for damaged files. A rolled-back disk is readable, and is compared with its peers before it is set aside. Delete its rows once the saved copies are durable and the node is rebuilt |
 | [`erasure_misses_old_disks`](bugs/erasure_misses_old_disks.md) | Limit | Only disks from before cluster version 3 remain, and the map has no trace of them |
@@ -58,12 +58,12 @@ A bug's name links to its entry, which has the full argument.
 | [`move_refills_small_disk`](bugs/move_refills_small_disk.md) | Fix to try | No proof. Let the source sum the shard's bytes before the copy, and keep that size in the shard map |
 | [`procedure_ends_node`](bugs/procedure_ends_node.md) | Attempt failed | With every call in one child process, a faulty procedure stopped the healthy ones. A child for each procedure would avoid that, and was not built because of its memory |
 | [`pool_admits_one_item_more`](bugs/pool_admits_one_item_more.md) | Fix to try | Refusing frames failed. Reserve memory once for an entry's whole path through a node, so that no account needs an item above its limit |
-| [`pause_near_capacity_fails_requests`](bugs/pause_near_capacity_fails_requests.md) | Fix to try | At the capacity, a pause must fail about its own length of requests, and not 25 s of them. [The prototypes](overload.md) that failed addressed a slow store. Postpone the standbys and handovers that a short pause starts while the peers are saturated |
-| `slow_node_fails_requests` | Fix to try | [No proof](bugs/pause_near_capacity_fails_requests.md) unless the remaining CPU is below the load. The failures began after the node had shed all its shards, so limit the shedding to the receivers' idle time |
+| [`pause_near_capacity_fails_requests`](bugs/pause_near_capacity_fails_requests.md) | Attempt failed | In the simulator, postponing standbys and shedding saved no write. All succeeded only with three times the suspicion timeout, which prolonged a real failover from 2.3 s to 4.5 s |
+| [`slow_node_fails_requests`](bugs/pause_near_capacity_fails_requests.md) | Attempt failed | In the simulator, limiting the shedding to the receivers' idle time left 108 of 120 writes failing, as before. It was not run on real processes |
 | [`delivery_marks_grow_without_limit`](bugs/delivery_marks_grow_without_limit.md) | Limit | A restored sender may deliver a message of any earlier generation again, and applying each exactly once needs a bit for each generation. A bounded attempt dropped an acknowledged message |
-| [`k27_two_fast_clocks_raise_id_floor`](bugs/k27_two_fast_clocks_raise_id_floor.md) | Fix to try | The proof shows that the floor must rise and cannot fall, but not that later ids must stay. In both of its runs, a leader's monotonic clock shows that they have been kept for the window. Let a floor that is ahead of the wall clock rise by a fraction of the running time, so that real time still reaches it |
+| [`k27_two_fast_clocks_raise_id_floor`](bugs/k27_two_fast_clocks_raise_id_floor.md) | Partial attempt | A floor that rose by half of the leader's running time kept 4,630 records of 25,920, but all of them if the leader changed within each window. It adds stored fields and refusals |
 | [`slow_transaction_never_commits`](bugs/slow_transaction_never_commits.md) | Fix to try | A limit if the writer changes a row that the function has read, since other writes may wait only 3 s. Otherwise, validate the function's reads against the later entries instead of the position |
-| [`forced_node_without_majority_blocks_peers`](bugs/forced_node_without_majority_blocks_peers.md) | Fix to try | Its entry calls the remainder a choice. The operator has already given up the skipped member, so the node can repeat the forced start against that member's record |
+| [`forced_node_without_majority_blocks_peers`](bugs/forced_node_without_majority_blocks_peers.md) | Attempt failed | Repeating the forced start automatically ended the outage. After a crash in between, it gave up a healthy member that no operator had named |
 | `join_without_former_voter_needs_recover` | Limit | The survivors cannot tell whether the two lost sources had committed a write, so going on accepts a loss, which only an operator may do |
 | [`mutual_rollback_leaves_nodes_unlinked`](bugs/mutual_rollback_leaves_nodes_unlinked.md) | Limit | Without the third voter, a rolled-back peer sends the same frames as a copy of the cluster, to which the node must not give way |
 | [`stored_abandoned_cycle_never_rebuilt`](bugs/stored_abandoned_cycle_never_rebuilt.md) | Fix to try | Removing the members of the cycle failed. A member can instead save its vacant shards through `ReleaseCheck`, delete them, and copy them again |

@@ -13,7 +13,10 @@ Once all skipped members answer its heartbeats, A records the silent members in 
 The next resync waits for everyone else. Without the watermark the record counts for nothing, so an old copy of that disk gains no exemption. A node that has postponed a group with lost rows does not withdraw.
 
 **Still open.** If C has seen a lost vote, it takes no frame of A. Going on means overruling C's record, which only `force-start` does, and the operator gave it before C had reported the loss.
-That is a choice and no proof: repeating the command automatically was not built.
+
+**A failed attempt** (commits e908fbac and fe416b80, not released). A stored a request to repeat the forced start, restarted, and overruled C. The expected failure then passed.
+But the repeat must also give up B, which the operator never named. In a scripted run, A stopped with that request on its disk, and B and C served. A started during a later outage of B,
+and the healthy B lost its member id and was rebuilt, with no command. That run lost no commit.
 
 **Cost.** A restart, and a new reset token although nothing was lost. `ResyncBaseline` has a new field in cluster version 3.
 

@@ -11,10 +11,21 @@ On three real sites, with one of them and the client a year ahead, an id with th
 
 **Cost.** The floor does not rise while no majority has answered a probe within a lease.
 
-**No fix is possible with one site,** or a majority of wrong clocks. Take a machine that was off for a year, and one whose clock is a year ahead at its start. Disk and requests are equal, and the first must expire its ids, or they would grow without limit.
-So the floor rises in both. It cannot go back, since a resend of a deleted id would run twice. Each later id is then dated at the floor or above, and the same clock readings occur when a correct clock has been set back, so those ids must stay.
+**The floor must rise with one site,** or a majority of wrong clocks. Take a machine that was off for a year, and one whose clock is a year ahead at its start. Disk and requests are equal, and the first must expire its ids, or they would grow without limit.
+So the floor rises in both. It cannot go back, since a resend of a deleted id would run twice. Each later id is then dated at the floor or above, and the same clock readings occur when a correct clock has been set back, so no wall clock can expire those ids.
 No write fails or runs twice. The effect is one small row for each write of such a group, until real time reaches the floor.
 
 **Rejected,** by reasoning. The group could store how far its floor is ahead of the clock, and expire ids by that shifted time. But a leader whose clock is behind would store the same shift, and one client with a fast clock could then raise the floor.
+
+**A partial attempt** (commit e5348a84, not released). A floor ahead of the wall clock rose by half of the leader's monotonic time, once in a window. One in-memory group got 25,920 writes in three days:
+
+| The client dates its ids | Records left | Refusals |
+|---|---|---|
+| At the suggested time | 311 | 201 |
+| From the suggested time on, as the Java client does | 4,630 | 5 |
+| The same, with a new proposer every 5 minutes | 26,163, with those from before | 3 |
+
+So it works only under a stable leader. It needs two more fields in the group's state, refuses ids at the floor that commit today, and doubles the time until real time reaches the floor.
+It changes the rule that prevents a second execution, to save small rows after a rare fault, and was not tested under faults.
 
 **Tests.** In `KnownTransactionBugsTest`, `idsExpireAfterTheClocksOfAClientAndALeaderWereAYearAheadOfTheMajority`, and the expected failure `idsExpireAfterTheClocksOfAClientAndTheOnlySiteWereAYearAhead`.

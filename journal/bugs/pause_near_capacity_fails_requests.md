@@ -17,7 +17,22 @@ kept 78% of the writes in budget, and c1 began to shed, so that is about its cap
 **So no failure sustained itself,** and the second pair failed nothing. No node that stayed up and connected reported a message older than 10 s, so one that is 40 s late was not reproduced.
 The cut site reported up to 52 s, and a restarted node 21 s: a node also counts the outboxes of its outdated replicas.
 
-**What remains.** A stall at the capacity leaves a debt that only refusals can pay, and the standbys, lists and handovers that it starts add to that debt. No change was built for this: the earlier attempts are in
+**What remains.** A stall at the capacity leaves a debt that only refusals can pay, and the standbys, lists and handovers that it starts add to that debt. The earlier attempts are in
 [overload.md](../overload.md) and [outage-cost.md](../outage-cost.md), and what is left to gain is in the cost of those steps.
+
+**Attempts in the simulator** (commits 93255d61, a6fc3df2 and 56def13f, not released). The scenarios also charged the modelled work to the nodes' CPU clocks, so that the load reports show it.
+A cluster counted as busy while a node was saturated or backlogged, or used 60% of its loop. Each figure is one deterministic run. Nothing ran on real processes.
+
+| Change | Failed of 160 writes after the pause | Failed of 120 beside the slow node |
+|---|---|---|
+| None | 159 | 108 |
+| No shedding for 8 leases after a pause, with or without postponed standbys | 159 | 108 |
+| Both, and twice the suspicion timeout while busy | 57 | 101 |
+| Both, and three times that timeout | 0 | 101 |
+| Three times that timeout, and no shedding at all while busy | 0 | 101, and a slow store never shed its shards |
+| Shed only what fits into the receiver's idle time | 159 | 108, with half of the shards shed |
+
+So the pause passes only if takeovers wait too. A node cannot tell a paused leader from a dead one: after a power loss of the busy leader, the first write took 4.5 s instead of 2.3 s.
+That is a longer timeout in every real failure under load. Limiting the shedding gained nothing: the writes also fail if the slow node sheds no shard.
 
 **Tests.** The expected failures in `NearCapacityScenarioTest`. Their model of a CPU has no priorities, so they fail far more requests than real nodes do.

@@ -1,6 +1,6 @@
 # stream_notice_trims_forked_witness
 
-**Found by** reading the fix of [forced_start_drops_witness_entry](forced_start_drops_witness_entry.md), and shown in a script. It was not reproduced on real processes.
+**Found by** reading the fix of [forced_start_drops_witness_entry](forced_start_drops_witness_entry.md), and shown in a script. Real processes later showed it as [forced_start_trims_witness_before_generation](forced_start_trims_witness_before_generation.md).
 
 **How it showed.** A witness retained the only copy of one side of a fork. A full site of the other side restarted and caught up. The witness then dropped its entries, with no saved copy.
 

@@ -155,6 +155,43 @@ class DiskDiscardScenarioTest {
                 .contains(forked.commits.getFirst().actionId());
     }
 
+    /** The map that gives up E starts no generation. The witness D gets the recovered position before the map that does. */
+    @Test
+    void witnessSavesItsEntryAfterAForcedStartThatSkipsAPeer() {
+        forked = new ForkedCluster(5);
+        script = forked.script;
+        LossScript losses = new LossScript(script);
+        MoveScript moves = new MoveScript(script);
+        List<Machine> restored = script.cluster.getMachines(List.of(A, B, C));
+        forked.commitPlacement(GROUP_ID, A, List.of(A, B, C));
+        script.runFor(LEASE_NANOS);
+        Runnable restoreDisks = losses.backUpDisks(restored);
+        script.commitWrite(A);
+        script.runFor(3 * LEASE_NANOS);
+        List<Runnable> restarts = script.cluster.getMachines(List.of(B, C)).stream()
+                .map(Machine::killProcess)
+                .toList();
+        forked.commitWrite(GROUP_ID, A);
+        script.runFor(3 * LEASE_NANOS);
+        script.getMachine(E).killProcess();
+        script.getMachine(E).getData().allowEviction();
+        restoreDisks.run();
+        restarts.forEach(Runnable::run);
+        script.runFor(3 * LEASE_NANOS);
+
+        restored.forEach(losses::forceStart);
+        script.runUntil(() -> moves.getShard().getJoinsCount() > 0);
+        Runnable deliverMaps = script.dropMessages(
+                sent -> ShardRecords.isSystemGroup(sent.body().groupId()));
+        script.runFor(3 * LEASE_NANOS);
+        assertThat(script.countGenerations()).isZero();
+        deliverMaps.run();
+        script.runFor(10 * LEASE_NANOS);
+
+        assertThat(forked.readSavedActionIds(GROUP_ID))
+                .contains(forked.commits.getFirst().actionId());
+    }
+
     @Test
     void stoppedVoterDelaysOnlyTheFirstSavedCopies() {
         forked = new ForkedCluster(5);

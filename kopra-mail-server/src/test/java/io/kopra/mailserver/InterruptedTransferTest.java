@@ -105,6 +105,24 @@ class InterruptedTransferTest extends ServerFixture {
     }
 
     @Test
+    void moveKeepsNewFlagsIfTheTargetsLeaderRunsRelease06() throws IOException {
+        interceptor.runBefore(matchCall(AccountCall::hasClaimMessages), () -> {
+            alice.requireOk("STORE 1 +FLAGS (urgent)");
+            interceptor.interceptOnce(matchCall(AccountCall::hasCopyMessages), (arguments, request) -> {
+                AccountCall.Builder call = ClientInterceptor.parseCall(arguments).toBuilder();
+                call.getCopyMessagesBuilder().clearFlagOverrides().clearDeadlineMillis();
+                arguments[2] = call.build().toByteString();
+                return request.call();
+            });
+        });
+
+        bob.requireOk("MOVE 1:2 INBOX");
+
+        bob.requireOk("SELECT INBOX");
+        assertThat(bob.requireOk("SEARCH KEYWORD urgent")).startsWith("* SEARCH 1\n");
+    }
+
+    @Test
     void revocationWaitsForAClaimedMove() throws Exception {
         CompletableFuture<Void> revocationCommit = new CompletableFuture<>();
         CompletableFuture<Void> moveCompletion = new CompletableFuture<>();

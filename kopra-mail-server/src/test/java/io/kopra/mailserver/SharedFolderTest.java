@@ -2,7 +2,10 @@ package io.kopra.mailserver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kopra.mailstore.launch.MailServerOptions;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -119,6 +122,38 @@ class SharedFolderTest extends ServerFixture {
 
         assertThat(bob.runImap("MOVE 1 INBOX")).startsWith("* BYE");
         assertThat(alice.requireOk("UID SEARCH ALL")).contains("SEARCH 2 4 5\n");
+    }
+
+    @Test
+    void listRightsBeginsWithTheRequiredRights() throws IOException {
+        assertThat(alice.readStrings("LISTRIGHTS INBOX " + BOB)).startsWith("INBOX", BOB, "", "a");
+        assertThat(alice.readStrings("LISTRIGHTS INBOX Alice@example.com")).endsWith("aeiklprstwx");
+    }
+
+    @Test
+    void metadataRequiresTheLookupRight() throws IOException {
+        bob.requireOk("UNSELECT");
+        alice.requireOk("SETACL INBOX " + BOB + " r");
+
+        assertThat(bob.runImap("GETMETADATA " + SHARED + " /shared/comment")).startsWith("t NO [NONEXISTENT]");
+        assertThat(bob.runImap("SETMETADATA " + SHARED + " (/shared/comment \"x\")"))
+                .startsWith("t NO");
+    }
+
+    @Test
+    void anyoneExcludesOtherDomains() throws IOException {
+        bob.requireOk("UNSELECT");
+        alice.requireOk("SETACL INBOX anyone lr");
+        Path otherUsersFile = Files.writeString(directory.resolve("other-users"), "eve@example.org:secret\n");
+        TestClient eve = selectInbox(
+                startServer(new MailServerOptions(otherUsersFile, LOOPBACK, null, LOOPBACK, null, storage)),
+                "eve@example.org");
+        String getQuota = "GETQUOTA \"#private&" + ALICE + "\"";
+
+        bob.requireOk(getQuota);
+        assertThat(eve.runImap(getQuota)).startsWith("t NO");
+        assertThat(eve.runImap("SELECT #user.alice@example__com.INBOX")).startsWith("t NO");
+        assertThat(eve.runImap("CREATE #user.alice@example__com.INBOX.x")).startsWith("t NO [CANNOT]");
     }
 
     private TestClient selectSharedFolder(String rights) throws IOException {

@@ -12,6 +12,7 @@ import io.kopra.mailstore.proto.CopyMessages;
 import io.kopra.mailstore.proto.FolderReference;
 import io.kopra.mailstore.proto.MessageChange;
 import io.kopra.mailstore.proto.MoveClaim;
+import io.kopra.mailstore.proto.StoreFlags;
 import io.kopra.mailstore.proto.StoredMessage;
 import io.kopra.mailstore.proto.UidInterval;
 import java.io.IOException;
@@ -19,10 +20,12 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -51,7 +54,8 @@ public record AccountTransfer(
         try {
             FolderReference staging = stagingFolders.createFolder(stagingId);
             List<MessageChange> staged = new ArrayList<>();
-            originals.forEachRemaining(original -> staged.add(copyMessage(original, staging)));
+            originals.forEachRemaining(
+                    original -> copyMessage(original, staging).ifPresent(staged::add));
             if (staged.size() < messages.expectedCount()) {
                 throw Refusal.MESSAGE_EXPUNGED.createException("Another session has expunged some of the messages");
             }
@@ -104,20 +108,21 @@ public record AccountTransfer(
         // The other half of the claim is for the deletion, and for the skew of the servers' clocks.
         CopyMessages.Builder copy =
                 CopyMessages.newBuilder().setDeadlineMillis(claim.getExpiryMillis() - CLAIM_DURATION.toMillis() / 2);
+        Map<List<String>, List<MessageChange>> outdatedCopiesByFlags = new HashMap<>();
         for (MessageChange change : batch) {
             StoredMessage current = claimedByUid.get(change.getBefore().getUid());
             if (current != null) {
                 claimed.add(change);
                 if (current.getModSeq() != change.getBefore().getModSeq()) {
-                    copy.addFlagOverrides(StoredMessage.newBuilder()
-                            .setUid(change.getAfter().getUid())
-                            .addAllFlags(current.getFlagsList())
-                            .build());
+                    outdatedCopiesByFlags
+                            .computeIfAbsent(List.copyOf(current.getFlagsList()), _ -> new ArrayList<>())
+                            .add(change);
                 }
             }
         }
         List<UidInterval> uids = collectUids(claimed, MessageChange::getBefore);
         try {
+            outdatedCopiesByFlags.forEach((flags, copies) -> replaceFlags(staging, copies, flags));
             publishCopies(staging, claimed, copy, published);
         } catch (KopraException exception) {
             if (!target.group().hasUnknownOutcome()) {
@@ -126,6 +131,15 @@ public record AccountTransfer(
             throw exception;
         }
         source.messages().expungeClaimedMessages(sourceFolder, uids, claimed.size(), claim);
+    }
+
+    /** A node of release 0.6.0 ignores the {@code flag_overrides} of {@link CopyMessages}, so this is a separate commit. */
+    private void replaceFlags(FolderReference staging, List<MessageChange> copies, List<String> flags) {
+        StoreFlags store = StoreFlags.newBuilder()
+                .setMode(StoreFlags.Mode.REPLACE)
+                .addAllFlags(flags)
+                .build();
+        target.messages().storeFlags(staging, collectUids(copies, MessageChange::getAfter), store, _ -> {});
     }
 
     /** Moves the copies of {@code staged} to the target folder, and adds their changes to {@code published}. */
@@ -145,14 +159,17 @@ public record AccountTransfer(
                                 .build()));
     }
 
-    private MessageChange copyMessage(MessageContents.LoadedMessage original, FolderReference staging) {
+    /** Returns no change if {@code original} is expunged during its download. */
+    private Optional<MessageChange> copyMessage(MessageContents.LoadedMessage original, FolderReference staging) {
         AppendMessage.Builder append =
                 AppendMessage.newBuilder().setMessage(original.message()).setHead(original.head());
         try (InputStream input = original.bytes().getInputStream()) {
-            return MessageChange.newBuilder()
+            return Optional.of(MessageChange.newBuilder()
                     .setBefore(original.message())
                     .setAfter(Objects.requireNonNull(target.contents().appendMessage(staging, append, input)))
-                    .build();
+                    .build());
+        } catch (MessageExpungedException _) {
+            return Optional.empty();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

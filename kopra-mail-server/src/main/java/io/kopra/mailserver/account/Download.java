@@ -2,7 +2,6 @@ package io.kopra.mailserver.account;
 
 import com.google.protobuf.ByteString;
 import io.kopra.api.StreamedValue;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -72,10 +71,10 @@ final class Download implements AutoCloseable {
     private void fetchChunks() {
         for (ByteString chunk :
                 readChunks(group, tail, nextChunkIndex, nextChunkIndex == 0 ? 1 : MAX_CHUNKS_PER_READ)) {
+            if (chunk == null) {
+                throw new MessageExpungedException();
+            }
             try {
-                if (chunk == null) {
-                    throw new EOFException("The message was expunged while it was read");
-                }
                 // The spool keeps the bytes in memory if it cannot write its file.
                 nextChunkIndex++;
                 spool.write(chunk.toByteArray());

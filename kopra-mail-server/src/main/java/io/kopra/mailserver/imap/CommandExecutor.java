@@ -55,6 +55,7 @@ import org.apache.james.imap.message.response.MetadataResponse;
 import org.apache.james.imap.processor.base.SelectedMailboxImpl;
 import org.apache.james.mailbox.exception.MessageRangeException;
 import org.apache.james.mailbox.model.MailboxACL;
+import org.apache.james.mailbox.model.MailboxPath;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,8 +180,9 @@ final class CommandExecutor {
             when context.findOwnPath(append.getMailboxName()) != null -> runSpeculatively(request);
             case CreateRequest create -> new FolderCommands(context).createFolder(create);
             case SubscribeRequest _, UnsubscribeRequest _ -> runSpeculatively(request);
-            case GetMetadataRequest _ -> {
+            case GetMetadataRequest getMetadata -> {
                 prefetchRows(List.of());
+                requireLookupRight(getMetadata.getMailboxName());
                 // The grammar has no METADATA response without an entry.
                 yield context.runJamesProcessor(
                         request,
@@ -207,6 +209,16 @@ final class CommandExecutor {
                 Responses.STATUS.taggedBad(request.getTag(), null, HumanReadableText.UNKNOWN_COMMAND);
             default -> runAfterPrefetch(request, List.of());
         };
+    }
+
+    /** RFC 5464 requires this right besides {@code r}, which James checks. */
+    private void requireLookupRight(String mailboxName) {
+        MailboxPath path = context.parsePath(mailboxName);
+        MailAccount account = context.accounts().getAccount(Conversions.encodeOwner(path.getUser()));
+        Folder folder = account.folders().findFolder(Conversions.encodePath(path));
+        if (folder == null || !account.group().getRights().hasRights(folder, FolderRights.LOOKUP)) {
+            throw Refusal.FOLDER_NOT_FOUND.createException("No folder is named " + path.getName());
+        }
     }
 
     private StatusResponse runAfterPrefetch(ImapRequest request, List<Query> queries) {

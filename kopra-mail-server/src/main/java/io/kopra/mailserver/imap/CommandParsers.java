@@ -3,8 +3,15 @@ package io.kopra.mailserver.imap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Ascii;
+import jakarta.mail.Flags;
+import java.io.IOException;
+import java.text.ParseException;
+import java.text.SimpleDateFormat;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Date;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -15,6 +22,7 @@ import org.apache.james.imap.api.ImapMessage;
 import org.apache.james.imap.api.Tag;
 import org.apache.james.imap.api.display.HumanReadableText;
 import org.apache.james.imap.api.process.ImapSession;
+import org.apache.james.imap.decode.DecoderUtils;
 import org.apache.james.imap.decode.DecodingException;
 import org.apache.james.imap.decode.ImapCommandParser;
 import org.apache.james.imap.decode.ImapCommandParserFactory;
@@ -26,6 +34,7 @@ import org.apache.james.imap.decode.parser.FetchCommandParser;
 import org.apache.james.imap.decode.parser.ImapParserFactory;
 import org.apache.james.imap.decode.parser.UidCommandParser;
 import org.apache.james.imap.message.MailboxName;
+import org.apache.james.imap.message.request.AppendRequest;
 import org.apache.james.imap.message.request.DeleteACLRequest;
 import org.apache.james.imap.message.request.GetQuotaRequest;
 import org.apache.james.imap.message.request.IDRequest;
@@ -61,6 +70,7 @@ final class CommandParsers {
                         return new FetchParser(reader).parseRequest(tag, areUids);
                     }
                 },
+                createParser(ImapConstants.APPEND_COMMAND, CommandParsers::parseAppend),
                 createParser(ImapConstants.GETQUOTA_COMMAND, CommandParsers::parseGetQuota),
                 createParser(ImapConstants.GETMETDATA_COMMAND, MetadataParsers::parseGetMetadata),
                 createParser(ImapConstants.SETMETADATA_COMMAND, MetadataParsers::parseSetMetadata),
@@ -149,6 +159,30 @@ final class CommandParsers {
         }
         reader.eol();
         return new IDRequest(tag, Optional.empty());
+    }
+
+    /** James converts the date to the JVM's time zone and back, which shifts one in the repeated hour of that zone. */
+    private static ImapMessage parseAppend(ImapRequestLineReader reader, Tag tag) throws DecodingException {
+        String mailboxName = reader.mailbox();
+        Flags flags = reader.nextWordChar() == '(' ? reader.flagList() : new Flags();
+        Date date = reader.nextWordChar() == '"' ? parseDateTime(reader.consumeQuoted()) : Date.from(Instant.now());
+        reader.nextWordChar();
+        try {
+            return new AppendRequest(mailboxName, flags, date, reader.consumeLiteral(true).right, tag);
+        } catch (IOException exception) {
+            throw new DecodingException(HumanReadableText.SOCKET_IO_FAILURE, "Cannot read the message", exception);
+        }
+    }
+
+    /** Uses the calendar of James's INTERNALDATE, which is Julian before 1582, unlike that of {@code java.time}. */
+    private static Date parseDateTime(String text) throws DecodingException {
+        // SimpleDateFormat does not check the width of a field.
+        var _ = DecoderUtils.decodeDateTime(text);
+        try {
+            return new SimpleDateFormat("dd-MMM-yyyy HH:mm:ss Z", Locale.US).parse(text);
+        } catch (ParseException _) {
+            throw createError("The date " + text + " is malformed");
+        }
     }
 
     private static ImapMessage parseGetQuota(ImapRequestLineReader reader, Tag tag) throws DecodingException {

@@ -10,6 +10,7 @@ import io.kopra.api.proto.QueryResult;
 import io.kopra.api.table.Selection;
 import io.kopra.mailserver.account.MailAccount;
 import io.kopra.mailserver.account.MessageContents.LoadedMessage;
+import io.kopra.mailserver.account.MessageExpungedException;
 import io.kopra.mailserver.account.Messages;
 import io.kopra.mailserver.account.UidIntervals;
 import io.kopra.mailserver.imap.FetchItemsRequest.Item;
@@ -107,13 +108,19 @@ final class FetchCommand {
                 && selected.hasRights(FolderRights.WRITE_SEEN);
         // With CONDSTORE, the new flags need their MODSEQ, which only the commit allocates.
         boolean addsSeen = setsSeen && !context.isCondstoreEnabled();
-        try (FetchWriter writer = new FetchWriter(request, loaded)) {
+        FetchWriter writer;
+        try {
+            writer = new FetchWriter(request, loaded);
+        } catch (MessageExpungedException _) {
+            return false;
+        } catch (MailboxException exception) {
+            throw new IOException("Cannot read the message with UID " + row.getUid(), exception);
+        }
+        try (writer) {
             if (addsSeen || request.items().contains(Item.FLAGS)) {
                 selected.prepareFlags(row);
             }
             context.writer().writeResponse(composer -> writer.writeResponse(composer, number.get(), addsSeen));
-        } catch (MailboxException exception) {
-            throw new IOException("Cannot read the message with UID " + row.getUid(), exception);
         }
         if (request.items().contains(Item.MODSEQ)) {
             selected.noteSentModSeq(row.getModSeq());

@@ -22,6 +22,8 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.james.imap.api.display.HumanReadableText;
 import org.apache.james.imap.api.display.ModifiedUtf7;
 import org.apache.james.imap.api.message.IdRange;
@@ -41,6 +43,9 @@ final class RequestReader extends ImapRequestLineReader implements AutoCloseable
 
     private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
 
+    /** James's decoder replaces an {@code &-} that follows a Base64 run. No run spans this boundary. */
+    private static final Pattern AMPERSAND_BOUNDARY = Pattern.compile("(?<=-)(?=&-)");
+
     private final Connection connection;
     private final boolean isAuthenticated;
     private final List<Spool> literals = new ArrayList<>();
@@ -53,6 +58,9 @@ final class RequestReader extends ImapRequestLineReader implements AutoCloseable
     private char lastChar;
 
     private char secondLastChar;
+
+    /** Whether the current line has an opening brace after its last space. An atom has none. */
+    private boolean hasBraceInLastWord;
 
     /** James's parser turns every exception into a BAD response, also one after which no command can be read. */
     private @Nullable IOException failure;
@@ -88,7 +96,7 @@ final class RequestReader extends ImapRequestLineReader implements AutoCloseable
             readChar();
         }
         // The lines of the unread literal would run as commands.
-        if (secondLastChar == '+' && lastChar == '}') {
+        if (hasBraceInLastWord && secondLastChar == '+' && lastChar == '}') {
             throw new ProtocolException(
                     isLiteralTooLarge ? "The literal is too large" : "The command before a literal is invalid");
         }
@@ -213,10 +221,13 @@ final class RequestReader extends ImapRequestLineReader implements AutoCloseable
     /** Decodes a folder's name or a pattern from the modified UTF-7 of RFC 3501. */
     static String decodeName(String encodedName) throws DecodingException {
         try {
-            String name = ModifiedUtf7.decodeModifiedUTF7(encodedName);
+            String name = AMPERSAND_BOUNDARY
+                    .splitAsStream(encodedName)
+                    .map(ModifiedUtf7::decodeModifiedUTF7)
+                    .collect(Collectors.joining());
             if (CharMatcher.ascii().matchesAllOf(encodedName)
                     && (name.indexOf('\uFFFD') < 0
-                            || ModifiedUtf7.encodeModifiedUTF7(name).equals(encodedName))) {
+                            || ResponseComposer.encodeName(name).equals(encodedName))) {
                 return name;
             }
         } catch (Error error) {
@@ -258,6 +269,7 @@ final class RequestReader extends ImapRequestLineReader implements AutoCloseable
         if (nextChar != '\r' && nextChar != '\n') {
             secondLastChar = lastChar;
             lastChar = nextChar;
+            hasBraceInLastWord = nextChar == '{' || (hasBraceInLastWord && nextChar != ' ');
         }
     }
 

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.util.stream.Collectors;
+import org.apache.james.imap.api.display.ModifiedUtf7;
 import org.apache.james.imap.encode.ImapResponseComposer;
 import org.apache.james.imap.encode.ImapResponseWriter;
 import org.apache.james.imap.encode.base.ImapResponseComposerImpl;
@@ -26,6 +29,19 @@ final class ResponseComposer extends ImapResponseComposerImpl {
         return QUOTED_CHARS.matchesAllOf(text)
                 ? super.quote(text)
                 : literal(BytesBackedLiteral.of(text.replace('\0', '?').getBytes(UTF_8)));
+    }
+
+    @Override
+    public ImapResponseComposer mailbox(String mailboxName) throws IOException {
+        return quote(encodeName(mailboxName));
+    }
+
+    /** Encodes a folder's name in modified UTF-7. James continues a Base64 run with an ampersand, which RFC 3501 forbids. */
+    static String encodeName(String name) {
+        return Splitter.on('&')
+                .splitToStream(name)
+                .map(ModifiedUtf7::encodeModifiedUTF7)
+                .collect(Collectors.joining("&-"));
     }
 
     @Override

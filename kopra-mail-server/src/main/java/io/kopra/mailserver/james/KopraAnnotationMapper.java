@@ -71,7 +71,7 @@ record KopraAnnotationMapper(SessionAccounts accounts, String user) implements A
         group.runTransaction(transaction -> {
             Folder folder = KopraMailboxMapper.requireFolder(transaction, id);
             FolderPaths.checkReference(Conversions.createReference(mailbox), folder);
-            group.getRights().requireRights(folder, FolderRights.READ);
+            group.getRights().requireRights(folder, FolderRights.LOOKUP + FolderRights.READ);
             Set<String> keys = readRows(transaction, id).stream()
                     .map(Annotation::getKey)
                     .collect(Collectors.toCollection(HashSet::new));

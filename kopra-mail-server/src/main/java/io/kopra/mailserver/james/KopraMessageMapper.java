@@ -1,15 +1,19 @@
 package io.kopra.mailserver.james;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.kopra.api.KopraException;
+import io.kopra.mailserver.account.AccountGroup;
 import io.kopra.mailserver.account.AccountTransfer;
 import io.kopra.mailserver.account.Folders;
 import io.kopra.mailserver.account.MailAccount;
 import io.kopra.mailserver.account.MessageContents;
 import io.kopra.mailserver.account.MessageSet;
+import io.kopra.mailserver.account.Queries;
 import io.kopra.mailserver.account.SessionAccounts;
 import io.kopra.mailserver.account.UidIntervals;
 import io.kopra.mailstore.FlagNames;
@@ -60,8 +64,11 @@ record KopraMessageMapper(SessionAccounts accounts) implements MessageMapper {
     public Iterator<MailboxMessage> findInMailbox(Mailbox mailbox, MessageRange range, FetchType type, int limit) {
         MailAccount account = getAccount(mailbox);
         Iterator<StoredMessage> rows = Iterators.limit(
-                account.messages()
-                        .iterateMessages(Conversions.getId(mailbox).folderId(), Conversions.encodeRange(range))
+                Iterables.concat(Lists.transform(
+                                clipToLastUid(mailbox, range),
+                                uids -> account.messages()
+                                        .iterateMessages(
+                                                Conversions.getId(mailbox).folderId(), uids)))
                         .iterator(),
                 limit > 0 ? limit : Integer.MAX_VALUE);
         Iterator<MessageContents.LoadedMessage> messages = type == FetchType.METADATA
@@ -238,12 +245,16 @@ record KopraMessageMapper(SessionAccounts accounts) implements MessageMapper {
     }
 
     Stream<MessageUid> streamUids(Mailbox mailbox, MessageRange range, Function<UidBlock, ByteString> bitmap) {
-        return UidBlocks.streamUids(
-                        getAccount(mailbox).group(),
-                        Conversions.getId(mailbox).folderId(),
-                        Conversions.encodeRange(range),
-                        bitmap)
+        return clipToLastUid(mailbox, range).stream()
+                .flatMapToLong(uids -> UidBlocks.streamUids(
+                        getAccount(mailbox).group(), Conversions.getId(mailbox).folderId(), uids, bitmap))
                 .mapToObj(MessageUid::of);
+    }
+
+    /** A scan can be at a later position than the folder's row, from which the response takes UIDNEXT and the counts. */
+    private List<UidInterval> clipToLastUid(Mailbox mailbox, MessageRange range) {
+        return UidIntervals.clipIntervals(
+                List.of(Conversions.encodeRange(range)), 1, readFolder(mailbox).getLastUid());
     }
 
     /** Between accounts, each message is a commit, and a move that fails can leave a message in both. */
@@ -300,12 +311,12 @@ record KopraMessageMapper(SessionAccounts accounts) implements MessageMapper {
         return accounts.getAccount(Conversions.getId(mailbox).owner());
     }
 
-    /** A deleted folder is empty. */
+    /** Caches the row for the rest of the command. A deleted folder is empty. */
     private Folder readFolder(Mailbox mailbox) {
-        return Objects.requireNonNullElse(
-                Tables.FOLDERS.getRow(
-                        getAccount(mailbox).group(), Conversions.getId(mailbox).folderId()),
-                Folder.getDefaultInstance());
+        AccountGroup group = getAccount(mailbox).group();
+        long folderId = Conversions.getId(mailbox).folderId();
+        group.prefetchRows(List.of(Queries.createGetQuery(Tables.FOLDERS, folderId)));
+        return Objects.requireNonNullElse(Tables.FOLDERS.getRow(group, folderId), Folder.getDefaultInstance());
     }
 
     private static List<UidInterval> encodeUids(List<MessageUid> uids) {

@@ -1,6 +1,8 @@
 package io.kopra.mailserver.james;
 
 import io.kopra.mailstore.Acls;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.james.core.Username;
 import org.apache.james.events.EventBus;
 import org.apache.james.mailbox.MailboxSession;
@@ -27,10 +29,24 @@ final class KopraRightManager extends StoreRightManager {
         @Override
         public MailboxACL.Rfc4314Rights resolveRights(Username user, MailboxACL acl, Username owner)
                 throws UnsupportedRightException {
+            // The identifier "anyone" ends at the owner's domain. GETQUOTA can name an account of another one.
+            if (!user.getDomainPart().equals(owner.getDomainPart())) {
+                return MailboxACL.NO_RIGHTS;
+            }
             return user.equals(owner)
                     ? MailboxACL.FULL_RIGHTS
                     : MailboxACL.Rfc4314Rights.deserialize(
                             Acls.computeRights(Conversions.encodeAcl(acl), user.asString()));
+        }
+
+        /** RFC 4314 puts the required rights first, and James puts them last. */
+        @Override
+        public List<MailboxACL.Rfc4314Rights> listRights(MailboxACL.EntryKey key, Username owner)
+                throws UnsupportedRightException {
+            List<MailboxACL.Rfc4314Rights> rights =
+                    new ArrayList<>(super.listRights(Conversions.canonicalizeKey(key), owner));
+            rights.addFirst(rights.removeLast());
+            return rights;
         }
     }
 }

@@ -2,6 +2,7 @@ package io.kopra.mailserver.james;
 
 import com.github.fge.lambdas.Throwing;
 import com.google.protobuf.ByteString;
+import io.kopra.mailserver.account.MessageExpungedException;
 import io.kopra.mailstore.proto.UidBlock;
 import jakarta.mail.Flags;
 import java.io.IOException;
@@ -55,8 +56,14 @@ final class StreamingSearchIndex extends SimpleMessageSearchIndex {
         SearchQuery.Criterion criterion = SearchQuery.and(conjuncts);
         return mapper.findInMailboxReactive(
                         mailbox, computeUidSpan(conjuncts), computeFetchType(criterion), MessageMapper.UNLIMITED)
-                .filter(Throwing.<MailboxMessage>predicate(message -> matcher.isMatch(
-                                criterion, HeaderLimit.limitMessage(message), query.getRecentMessageUids()))
+                .filter(Throwing.<MailboxMessage>predicate(message -> {
+                            try {
+                                return matcher.isMatch(
+                                        criterion, HeaderLimit.limitMessage(message), query.getRecentMessageUids());
+                            } catch (MessageExpungedException _) {
+                                return false;
+                            }
+                        })
                         .sneakyThrow())
                 .map(MailboxMessage::getUid);
     }

@@ -1,5 +1,6 @@
 package io.kopra.mailserver.james;
 
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -101,7 +102,7 @@ final class TextSearch {
     }
 
     private boolean matchesStream(InputStream input, Charset charset) throws IOException {
-        Reader reader = new InputStreamReader(input, charset);
+        Reader reader = new InputStreamReader(skipEmptyReads(input), charset);
         char[] buffer = new char[Math.max(BUFFER_CHARS, foldedText.length())];
         String window = "";
         for (int charCount = reader.read(buffer); charCount >= 0; charCount = reader.read(buffer)) {
@@ -112,6 +113,20 @@ final class TextSearch {
             }
         }
         return false;
+    }
+
+    /** Mime4j's Base64 stream returns 0 from a read that starts at padding, for which {@link InputStreamReader} throws. */
+    private static InputStream skipEmptyReads(InputStream input) {
+        return new FilterInputStream(input) {
+            @Override
+            public int read(byte[] bytes, int offset, int length) throws IOException {
+                int byteCount;
+                do {
+                    byteCount = input.read(bytes, offset, length);
+                } while (byteCount == 0 && length > 0);
+                return byteCount;
+            }
+        };
     }
 
     /** UTF-8 includes ASCII, and is what a part with no usable charset most likely has. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TextSearchTest {
@@ -38,6 +39,16 @@ class TextSearchTest {
 
         assertThat(matchesBody(message, "invoice")).isFalse();
         assertThat(matchesMessage(new TextSearch("invoice", true), message)).isTrue();
+    }
+
+    @Test
+    void decodesThePartsAfterOneWithSurplusPadding() throws Exception {
+        String partHeader = "\r\n--b\r\nContent-Transfer-Encoding: base64\r\n\r\n";
+        for (String body : List.of("=", "====", "eHh4".repeat(5_461) + "====", "eHh4".repeat(8_192) + "====")) {
+            String message = "Content-Type: multipart/mixed; boundary=b\r\n" + partHeader + body + partHeader
+                    + "aW52b2ljZQ==\r\n--b--\r\n";
+            assertThat(matchesBody(message, "invoice")).isTrue();
+        }
     }
 
     private static boolean matchesBody(String message, String text) throws Exception {

@@ -1,0 +1,13 @@
+# move_to_old_node_drops_flags
+
+**Found by** an independent model testing the mail server, from the code.
+
+**How it showed.** On real processes, the source account's leader ran 0.7.0 and the target's 0.6.0. A keyword that was stored while a MOVE copied the message got `OK`, as did the MOVE, and the moved message lacked it.
+
+**Cause.** The newer flags went to the target as `CopyMessages.flag_overrides`, which a node of 0.6.0 ignores. Only the claim, at the source, detects such a node.
+
+**Fix.** `AccountTransfer` stores the newer flags on the hidden copies before it shows them, which both releases execute. The mail server no longer sends `flag_overrides`. An old node also ignores `deadline_millis`: a MOVE that outlasts its claim then shows its copies, and gets `BYE` if another command has taken the claim over.
+
+**Cost.** One commit for each distinct set of flags that was stored during the copying.
+
+**Test.** `InterruptedTransferTest.moveKeepsNewFlagsIfTheTargetsLeaderRunsRelease06`.

@@ -1,0 +1,140 @@
+package io.kopra.mailserver;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.google.protobuf.ByteString;
+import io.kopra.api.StreamedValue;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.table.Selection;
+import io.kopra.api.table.Table;
+import io.kopra.junit.KnownBug;
+import io.kopra.mailstore.Tables;
+import io.kopra.mailstore.proto.StoredMessage;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Alice's INBOX, which has one message, changes between two reads of Bob's command. */
+@Tag("slow")
+class ConcurrentReadTest extends ServerFixture {
+    private static final String SHARED = "#user.alice.INBOX";
+
+    private final ClientInterceptor interceptor = new ClientInterceptor();
+    private TestClient alice;
+    private TestClient bob;
+
+    @BeforeEach
+    void shareInbox() throws IOException {
+        deliverMessages("a");
+        alice = selectInbox(server, ALICE);
+        alice.requireOk("SETACL INBOX " + BOB + " lrswite");
+        bob = selectInbox(startServer(interceptor), BOB);
+    }
+
+    @Test
+    void selectCountsNoMessageFromItsUidNext() throws IOException {
+        runBeforeScan(Tables.UID_BLOCKS, () -> deliverMessages("b"));
+
+        assertThat(bob.requireOk("SELECT " + SHARED)).contains("* 1 EXISTS", "[UIDNEXT 2]");
+        assertThat(interceptor.hasIntercepted()).isTrue();
+        assertThat(bob.requireOk("NOOP")).contains("* 2 EXISTS");
+    }
+
+    @Test
+    void selectIgnoresAnUnseenMessageThatArrivesAfterItsUids() throws IOException {
+        alice.requireOk("STORE 1 +FLAGS (\\Seen)");
+        runBeforeScan(
+                Tables.UID_BLOCKS,
+                () -> runBeforeScan(Tables.UID_BLOCKS, () -> {
+                    deliverMessages("b");
+                    runBeforeScan(Tables.UID_BLOCKS, () -> alice.requireOk("UID STORE 2 +FLAGS (\\Seen)"));
+                }));
+
+        assertThat(bob.requireOk("SELECT " + SHARED)).contains("* 1 EXISTS").doesNotContain("UNSEEN");
+    }
+
+    @Test
+    void statusSumsOnlyTheMessagesThatItCounts() throws IOException {
+        runBeforeScan(Tables.MESSAGES, () -> deliverMessages("b"));
+
+        String response = bob.requireOk("STATUS " + SHARED + " (MESSAGES SIZE)");
+
+        assertThat(interceptor.hasIntercepted()).isTrue();
+        assertThat(parseNumber(response, "MESSAGES")).isEqualTo(1);
+        assertThat(parseNumber(response, "SIZE")).isEqualTo(createMessage("a").length());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UNSEEN, true", "SUBJECT a, false"})
+    void searchReturnsNoUnannouncedMessage(String criteria, boolean readsBitmaps) throws IOException {
+        bob.requireOk("SELECT " + SHARED);
+        runBeforeScan(readsBitmaps ? Tables.UID_BLOCKS : Tables.MESSAGES, () -> deliverMessages("aa"));
+
+        assertThat(bob.requireOk("UID SEARCH " + criteria)).startsWith("* SEARCH 1\n");
+        assertThat(interceptor.hasIntercepted()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "UID SEARCH NOT BODY absent-text, '(?s)\\* SEARCH 1\nt OK.*'",
+        "FETCH 1:2 BODYSTRUCTURE, '(?s)\\* 1 FETCH[^\n]*\nt OK \\[EXPUNGEISSUED.*'",
+        "UID COPY 1:2 INBOX, '(?s).*t OK \\[COPYUID \\d+ 1 1].*'",
+        "MOVE 1:2 INBOX, '(?s).*t NO \\[EXPUNGEISSUED.*'"
+    })
+    void commandSkipsALargeMessageThatIsExpungedDuringItsDownload(String command, String expectedResponse)
+            throws IOException {
+        prepareExpungeDuringDownload();
+
+        assertThat(bob.runImap(command)).matches(expectedResponse);
+        assertThat(interceptor.hasIntercepted()).isTrue();
+    }
+
+    @Test
+    @KnownBug(name = "fetch_beside_expunge_closes_connection", failure = "the response to the FETCH")
+    void fetchSkipsALargeBodyThatIsExpungedDuringItsDownload() throws IOException {
+        prepareExpungeDuringDownload();
+
+        bob.sendText("t UID FETCH 2 BODY.PEEK[]\r\n");
+        assertThatCode(() -> assertThat(bob.readThrough("t .*")).contains("t OK"))
+                .as("the response to the FETCH")
+                .doesNotThrowAnyException();
+    }
+
+    private void prepareExpungeDuringDownload() throws IOException {
+        alice.appendMessage("INBOX (\\Deleted)", createLargeMessage("large", 1 << 20));
+        bob.requireOk("SELECT " + SHARED);
+        ByteString chunkPrefix = readAliceGroup(transaction -> {
+            StoredMessage large =
+                    Tables.MESSAGES.readRows(transaction, Selection.ALL).getLast();
+            StreamedValue tail = StreamedValue.decodeReference(
+                    Objects.requireNonNull(transaction.getValue(Tables.createStreamedTailKey(large.getContentId()))));
+            return StreamedValue.createChunkPrefix(tail.uploadId()).bytes();
+        });
+        runBeforeRead(query -> query.getGet().startsWith(chunkPrefix), () -> alice.requireOk("EXPUNGE"));
+    }
+
+    private void runBeforeScan(Table<?> table, Executable step) {
+        long folderId = readAliceGroup(transaction ->
+                Tables.FOLDERS.readRows(transaction, Selection.ALL).getFirst().getId());
+        ByteString prefix =
+                table.createScan(Selection.matchPrefix(folderId)).getRange().getStart();
+        runBeforeRead(query -> query.getScan().getRange().getStart().startsWith(prefix), step);
+    }
+
+    private void runBeforeRead(Predicate<Query> filter, Executable step) {
+        interceptor.runBefore(
+                ClientInterceptor.matchMethod("executeRead")
+                        .and(invocation -> aliceGroupId.equals(invocation.getArgument(0))
+                                && invocation.<ReadRequest>getArgument(1).getQueriesList().stream()
+                                        .anyMatch(filter)),
+                step);
+    }
+}

@@ -6,7 +6,7 @@
 
 **Cause.** The newer flags went to the target as `CopyMessages.flag_overrides`, which a node of 0.6.0 ignores. Only the claim, at the source, detects such a node.
 
-**Fix.** `AccountTransfer` stores the newer flags on the hidden copies before it shows them, which both releases execute. The mail server no longer sends `flag_overrides`. An old node also ignores `deadline_millis`: a MOVE that outlasts its claim then shows its copies, and gets `BYE` if another command has taken the claim over.
+**Fix.** `AccountTransfer` stores the newer flags on the hidden copies before it shows them, which both releases execute. `flag_overrides`, which no release had, is removed. An old node also ignores `deadline_millis`: a MOVE that outlasts its claim then shows its copies, and gets `BYE` if another command has taken the claim over.
 
 **Cost.** One commit for each distinct set of flags that was stored during the copying.
 

@@ -110,7 +110,7 @@ class InterruptedTransferTest extends ServerFixture {
             alice.requireOk("STORE 1 +FLAGS (urgent)");
             interceptor.interceptOnce(matchCall(AccountCall::hasCopyMessages), (arguments, request) -> {
                 AccountCall.Builder call = ClientInterceptor.parseCall(arguments).toBuilder();
-                call.getCopyMessagesBuilder().clearFlagOverrides().clearDeadlineMillis();
+                call.getCopyMessagesBuilder().clearDeadlineMillis();
                 arguments[2] = call.build().toByteString();
                 return request.call();
             });

@@ -4,7 +4,6 @@ import static io.kopra.mailstore.AccountProcedure.MAX_BATCH_MESSAGES;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -33,7 +32,6 @@ import io.kopra.mailstore.proto.UidBlock;
 import io.kopra.mailstore.proto.UidInterval;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -206,16 +204,9 @@ final class AccountAction {
         }
         FolderUpdate target = openFolder(copy.getTarget(), FolderRights.INSERT);
         Folder targetRow = target.getFolder();
-        Map<Long, StoredMessage> overridesByUid = Maps.uniqueIndex(copy.getFlagOverridesList(), StoredMessage::getUid);
         changeBatch(source, call.getUidsList(), UidBlock::getPresent, change -> {
-            StoredMessage original = change.getBefore();
-            StoredMessage template = original.toBuilder()
-                    .clearFlags()
-                    .addAllFlags(overridesByUid
-                            .getOrDefault(original.getUid(), original)
-                            .getFlagsList())
-                    .build();
-            change.setAfter(target.addMessage(rights.removeForbiddenFlags(targetRow, template), call.getWallMillis()));
+            change.setAfter(target.addMessage(
+                    rights.removeForbiddenFlags(targetRow, change.getBefore()), call.getWallMillis()));
             if (copy.getIsMove()) {
                 requireUnclaimed(source, change.getBefore());
                 source.removeMessage(change.getBefore());

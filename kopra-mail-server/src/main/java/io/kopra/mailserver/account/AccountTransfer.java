@@ -133,7 +133,7 @@ public record AccountTransfer(
         source.messages().expungeClaimedMessages(sourceFolder, uids, claimed.size(), claim);
     }
 
-    /** A node of release 0.6.0 ignores the {@code flag_overrides} of {@link CopyMessages}, so this is a separate commit. */
+    /** This is a separate commit, since a node of release 0.6.0 would ignore a new field of {@link CopyMessages}. */
     private void replaceFlags(FolderReference staging, List<MessageChange> copies, List<String> flags) {
         StoreFlags store = StoreFlags.newBuilder()
                 .setMode(StoreFlags.Mode.REPLACE)

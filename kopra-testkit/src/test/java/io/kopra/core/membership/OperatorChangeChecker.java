@@ -64,14 +64,22 @@ public final class OperatorChangeChecker {
         next = ProvisionalMaps.markConfirmed(next);
         MapTransitions.checkTransition(shardMap, next);
         checkPlans(next, Observations.NONE);
+        checkPlans(next, createObservations(shardMap, next, false));
+        if (next.getMembersList().stream().anyMatch(member -> member.getState() == MemberState.LEAVING)) {
+            checkPlans(next, createObservations(shardMap, next, true));
+        }
+    }
+
+    /** Returns a report of each member of {@code next} that {@code previous} has too. {@code isErased} applies to the leaving ones. */
+    private static Observations createObservations(ShardMap previous, ShardMap next, boolean isErased) {
         Map<Integer, MemberReport> reports = next.getMembersList().stream()
-                .filter(member -> member.getMemberId() <= shardMap.getLastMemberId())
+                .filter(member -> member.getMemberId() <= previous.getLastMemberId())
                 .collect(Collectors.toMap(
                         Member::getMemberId,
                         member -> MemberReport.newBuilder()
-                                .setIsReadyForRemoval(member.getState() == MemberState.LEAVING)
+                                .setIsReadyForRemoval(isErased && member.getState() == MemberState.LEAVING)
                                 .build()));
-        checkPlans(next, new Observations(reports, Set.of(), Set.of(), Map.of(), Map.of(), Map.of()));
+        return new Observations(reports, Set.of(), Set.of(), Map.of(), Map.of(), Map.of());
     }
 
     private static void checkPlans(ShardMap firstMap, Observations observations) {

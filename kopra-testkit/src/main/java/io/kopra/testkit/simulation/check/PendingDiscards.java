@@ -9,9 +9,11 @@ import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.Placement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ final class PendingDiscards {
      * @param survivingRows by member id, the rows that the fault has left, and that no pending discard has dropped
      * @param sentStablePositions by sender, what may have been in flight to the process
      * @param releasedGeneration the shard's generation in the process's map, if that had already released its copy
+     * @param hasLaterGeneration the process has synced a new generation of the shard since the fault, and so knows of a loss
      */
     private record Permit(
             int memberId,
@@ -45,9 +48,14 @@ final class PendingDiscards {
             HistoryNode rowsNode,
             Map<Integer, HistoryNode> survivingRows,
             Map<Integer, Long> sentStablePositions,
-            @Nullable Long releasedGeneration) {
+            @Nullable Long releasedGeneration,
+            boolean hasLaterGeneration) {
         Permit replaceLimits(Limits newLimits) {
-            return new Permit(memberId, newLimits, rowsNode, survivingRows, sentStablePositions, releasedGeneration);
+            return new Permit(memberId, newLimits, rowsNode, survivingRows, sentStablePositions, releasedGeneration, hasLaterGeneration);
+        }
+
+        Permit markLaterGeneration() {
+            return new Permit(memberId, limits, rowsNode, survivingRows, sentStablePositions, releasedGeneration, true);
         }
 
         boolean coversNode(HistoryNode node) {
@@ -62,6 +70,9 @@ final class PendingDiscards {
     /** By receiver and sender, the highest stable position that was sent to a running process. */
     private final Table<Integer, Integer, Long> sentStablePositions = HashBasedTable.create();
 
+    /** The members that have sent no stable position since their process stopped. */
+    private final Set<Integer> stoppedSenderIds = new HashSet<>();
+
     /** Those of each member's last stopped process. A node discards its disk after that stop. */
     private final List<Permit> stoppedPermits = new ArrayList<>();
 
@@ -69,7 +80,12 @@ final class PendingDiscards {
         raiseLimits(receiverId, new Limits(stablePosition, 0, 0));
     }
 
+    /** The sender's next process may have another history, so its positions must not match those of the stopped one. */
     void recordSentStablePosition(int senderId, int receiverId, long stablePosition) {
+        if (stoppedSenderIds.remove(senderId)) {
+            sentStablePositions.column(senderId).clear();
+            permits.forEach(permit -> permit.sentStablePositions.remove(senderId));
+        }
         raiseLimits(receiverId, new Limits(0, 0, 0));
         sentStablePositions.row(receiverId).merge(senderId, stablePosition, Math::max);
     }
@@ -78,6 +94,7 @@ final class PendingDiscards {
     void recordDeliveredStablePosition(int senderId, int receiverId, long stablePosition) {
         recordStablePosition(receiverId, stablePosition);
         permits.replaceAll(permit -> permit.memberId == receiverId
+                        && !permit.hasLaterGeneration
                         && stablePosition > permit.limits.stablePosition
                         && stablePosition <= permit.sentStablePositions.getOrDefault(senderId, 0L)
                 ? permit.replaceLimits(
@@ -118,7 +135,13 @@ final class PendingDiscards {
                         Math.max(left.comparedPosition, right.comparedPosition)));
     }
 
+    /** Called after the member has synced a map with another generation of the group's shard. */
+    void recordNewGeneration(int memberId) {
+        permits.replaceAll(permit -> permit.memberId == memberId ? permit.markLaterGeneration() : permit);
+    }
+
     void recordStop(int memberId) {
+        stoppedSenderIds.add(memberId);
         limitsByMemberId.remove(memberId);
         sentStablePositions.row(memberId).clear();
         comparisonIdsByMemberId.remove(memberId);
@@ -138,8 +161,9 @@ final class PendingDiscards {
                 limits,
                 rowsNode,
                 survivingRows,
-                Map.copyOf(sentStablePositions.row(memberId)),
-                releasedGenerations.get(memberId))));
+                new HashMap<>(sentStablePositions.row(memberId)),
+                releasedGenerations.get(memberId),
+                false)));
     }
 
     /**
@@ -177,6 +201,7 @@ final class PendingDiscards {
         }
         List<Permit> matchingPermits = permits.stream()
                 .filter(permit -> permit.memberId == memberId
+                        && !permit.hasLaterGeneration
                         && demotionPosition <= permit.limits.stablePosition
                         && demotionPosition <= permit.rowsNode.position)
                 .toList();

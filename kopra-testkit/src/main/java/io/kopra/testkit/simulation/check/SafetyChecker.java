@@ -171,8 +171,7 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
         recordDivergences(records);
         savedCopies.recordDurableBatch(memberId, records);
         savedMaps.forEach(savedMap -> adoptMap(memberId, savedMap, _ -> true));
-        savedMaps.forEach(savedMap ->
-                durableMaps.computeIfAbsent(memberId, _ -> new TreeMap<>()).put(sequence, savedMap));
+        savedMaps.forEach(savedMap -> recordDurableMap(memberId, sequence, savedMap));
         for (int shard : records.getDroppedShardsList()) {
             if (shard == ShardRecords.computeSystemShard(membership.getLatestMap())) {
                 excuseReleasedMaps(memberId);
@@ -186,6 +185,18 @@ public final class SafetyChecker implements ClusterObserver, SimulatedClient.Out
                         findReleasedGeneration(memberId, shard));
                 checks.consensus.saveImage(memberId, sequence);
                 checks.consensus.dropVoter(memberId);
+            }
+        }
+    }
+
+    private void recordDurableMap(int memberId, long sequence, ShardMap savedMap) {
+        NavigableMap<Long, ShardMap> maps = durableMaps.computeIfAbsent(memberId, _ -> new TreeMap<>());
+        ShardMap previousMap = maps.isEmpty() ? savedMap : maps.lastEntry().getValue();
+        maps.put(sequence, savedMap);
+        for (int shard = 0; shard < epochsByShard.size(); shard++) {
+            if (ShardRecords.getGeneration(savedMap.getShards(shard))
+                    != ShardRecords.getGeneration(previousMap.getShards(shard))) {
+                listChecks(shard).forEach(checks -> checks.pendingDiscards.recordNewGeneration(memberId));
             }
         }
     }

@@ -16,6 +16,7 @@ import io.kopra.api.proto.QueryResult;
 import io.kopra.api.proto.ReadRequest;
 import io.kopra.api.proto.Request;
 import io.kopra.api.proto.Response;
+import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.core.model.ShardRecords;
@@ -35,11 +36,10 @@ import io.kopra.core.proto.Skip;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.transaction.RowSpace;
-import io.kopra.testkit.simulation.cluster.ClusterSettings;
+import io.kopra.testkit.simulation.cluster.TestClusters;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.PermittedLoss;
 import io.kopra.testkit.simulation.cluster.PermittedLoss.Cause;
-import io.kopra.testkit.simulation.cluster.SeededRandom;
 import io.kopra.testkit.simulation.cluster.SimulatedCluster;
 import io.kopra.testkit.simulation.cluster.WipeCause;
 import io.kopra.testkit.simulation.workload.Action;
@@ -49,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,7 +80,7 @@ class LostHistoryCheckTest {
     }
 
     private final ActionRegistry registry = new ActionRegistry(_ -> {});
-    private final SimulatedCluster cluster = createCluster();
+    private final SimulatedCluster cluster = TestClusters.createCluster();
     private final SafetyChecker checker = new SafetyChecker(cluster, registry);
     private final int shard =
             Shards.computeShard(GROUP_ID, cluster.getSettings().topology().shardCount());
@@ -523,6 +524,71 @@ class LostHistoryCheckTest {
         checker.onLostRowsReported(getMachine(3));
     }
 
+    /** Seed 91002122. Member 3 is a source only while member 4 joins in its place. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsAReportOfLostRowsFromAFormerVoterOnlyDuringItsCutover(boolean hasCutover) {
+        syncRecord(3, GroupRecord.newBuilder().addLearnedEntries(createEntry(first)).setStablePosition(1));
+        List.of(1, 2).forEach(memberId -> checker.onDisksWiped(getMachine(memberId), WipeCause.FAULT));
+        syncShardRecord(3, shard, record -> {
+            record.setEpoch(2).setMemberIds(2, 4);
+            if (hasCutover) {
+                record.addJoinsBuilder().setSite(2).setFormerMemberId(3);
+            }
+        });
+
+        if (hasCutover) {
+            checker.onLostRowsReported(getMachine(3));
+        } else {
+            assertViolates("false data loss", () -> checker.onLostRowsReported(getMachine(3)));
+        }
+    }
+
+    /** Seed 96001288. Position 2 demotes member 2, whose rows are the last ones after the fault. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void excusesTheDropOfADemotedSiteOnlyBeforeItHasSyncedANewGeneration(boolean hasNewGeneration) {
+        Entry.Builder demotion = createEntry(lost);
+        demotion.getStateBuilder().getPlacementBuilder().setFullSites(0b001).setReplicaChangePosition(2);
+        submitRequest(Request.newBuilder().setCommit(createCommit(lost)));
+        acceptEntry(2, demotion, 1, 2);
+        List.of(1, 2).forEach(memberId -> syncRecord(memberId, GroupRecord.newBuilder().setCommitPosition(2)));
+        checker.onFrameDelivered(getMachine(2), createListing(2, true));
+        syncRecord(2, GroupRecord.newBuilder().setStablePosition(2));
+        checker.onDisksWiped(getMachine(1), WipeCause.FAULT);
+        permitLoss(Cause.RECOVERY, Set.of(3));
+        syncShardRecord(2, hasNewGeneration ? shard : 1 - shard, record -> record.setEpoch(2).setGeneration(7));
+
+        syncRecord(2, GroupRecord.newBuilder().setDropsRows(true));
+
+        assertDiscardIsExcused(!hasNewGeneration);
+    }
+
+    /** Seed 95009175. Position 2 needs the rows of member 1 and the log of member 3, which is no source in the map of member 1. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void excusesAnEntryOfTheSystemGroupOnlyIfNoDiskCanRebuildItAfterTheFault(boolean hasSurvivingRows) {
+        learnEntry(3, first);
+        commitSystemEntry(1, List.of(1, 2, 3));
+        syncSystemRecord(3, GroupRecord.newBuilder().setStablePosition(1));
+        commitSystemEntry(2, List.of(2, 3));
+        if (!hasSurvivingRows) {
+            checker.onDisksWiped(getMachine(2), WipeCause.FAULT);
+        }
+        int systemShard = ShardRecords.computeSystemShard(cluster.getMembership().getLatestMap());
+        syncShardRecord(1, systemShard, record -> record.setEpoch(2).setMemberIds(2, 4));
+
+        checker.onDisksWiped(getMachine(1), WipeCause.FAULT);
+
+        if (hasSurvivingRows) {
+            checker.onDisksWiped(getMachine(2), WipeCause.SET_ASIDE);
+            assertThatThrownBy(checker::checkDiscardedCommits)
+                    .hasMessageContaining(ShardRecords.SYSTEM_GROUP_ID + " is on no disk");
+        } else {
+            checker.checkDiscardedCommits();
+        }
+    }
+
     /** Seed 96002524. */
     @Test
     void acceptsAReportOfLostRowsOnlyWhileTheirHolderDiscardsItsDisk() {
@@ -567,22 +633,7 @@ class LostHistoryCheckTest {
         PermittedLoss loss = new PermittedLoss(Cause.MAJORITY_ROLLBACK, systemShard, List.of(ALL_MEMBERS), Map.of());
         learnEntry(3, first);
         checker.onLossPermitted(loss);
-        GroupRecord.Builder record = GroupRecord.newBuilder().setGroupId(ShardRecords.SYSTEM_GROUP_ID);
-        record.getAcceptedBuilder()
-                .setBallot(Ballot.newBuilder().setRound(round))
-                .setFirstPosition(1)
-                .addEntriesBuilder()
-                .getStateBuilder()
-                .setHistoryId(1)
-                .getPlacementBuilder()
-                .setFullSites(0b011);
-        WalBatch accept = WalBatch.newBuilder().addFormat1Records(record).build();
-        WalBatch commit = WalBatch.newBuilder()
-                .addFormat1Records(record.clearAccepted().setCommitPosition(1))
-                .build();
-        for (WalBatch batch : List.of(accept, commit)) {
-            List.of(1, 2).forEach(memberId -> checker.onBatchDurable(getMachine(memberId), ++lastSequence, batch));
-        }
+        commitSystemEntry(1, List.of(1, 2));
         if (isLossAfterCommit) {
             checker.onLossPermitted(loss);
         }
@@ -674,24 +725,40 @@ class LostHistoryCheckTest {
         syncMetadata(2, StoreKeys.SAVED_COPIES.concat(encodedId), record.build().toByteString());
     }
 
+    private void commitSystemEntry(long position, List<Integer> memberIds) {
+        GroupRecord.Builder accept = GroupRecord.newBuilder();
+        accept.getAcceptedBuilder()
+                .setBallot(Ballot.newBuilder().setRound(round))
+                .setFirstPosition(position)
+                .addEntriesBuilder()
+                .setPreviousHistoryId(position - 1)
+                .getStateBuilder()
+                .setHistoryId(position)
+                .getPlacementBuilder()
+                .setFullSites(0b011);
+        for (GroupRecord.Builder record : List.of(accept, GroupRecord.newBuilder().setCommitPosition(position))) {
+            memberIds.forEach(memberId -> syncSystemRecord(memberId, record));
+        }
+    }
+
+    private void syncSystemRecord(int memberId, GroupRecord.Builder record) {
+        checker.onBatchDurable(
+                getMachine(memberId),
+                ++lastSequence,
+                WalBatch.newBuilder().addFormat1Records(record.setGroupId(ShardRecords.SYSTEM_GROUP_ID)).build());
+    }
+
+    /** The member syncs the second map, in which {@code edit} has changed the record of {@code editedShard}. */
+    private void syncShardRecord(int memberId, int editedShard, Consumer<Shard.Builder> edit) {
+        ShardMap.Builder shardMap = cluster.getMembership().getLatestMap().toBuilder().setVersion(2);
+        edit.accept(shardMap.getShardsBuilder(editedShard));
+        syncMetadata(memberId, StoreKeys.SHARD_MAP, shardMap.build().toByteString());
+    }
+
     private void syncMetadata(int memberId, ByteString key, ByteString value) {
         WalBatch.Builder batch = WalBatch.newBuilder();
         batch.addMetadataWritesBuilder().setKey(key).setValue(value);
         checker.onBatchDurable(getMachine(memberId), ++lastSequence, batch.build());
-    }
-
-    private static SimulatedCluster createCluster() {
-        SeededRandom random = new SeededRandom(1);
-        ClusterSettings drawn = ClusterSettings.drawSettings(random);
-        return new SimulatedCluster(
-                new ClusterSettings(
-                        new ClusterSettings.Topology(List.of(1, 1, 1), 0, 2),
-                        drawn.timing(),
-                        drawn.capacity(),
-                        drawn.readPolicy(),
-                        drawn.wal(),
-                        drawn.latency()),
-                random);
     }
 
     private State extendState(State parent) {

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fault destroys rows at position 2, and leaves the learner's rows at position 1. */
 class PendingDiscardsTest {
@@ -94,6 +96,31 @@ class PendingDiscardsTest {
         assertThat(discards.recordDiscard(HOLDER_ID, trim)).accepts(first);
     }
 
+    @Test
+    void excusesNoTrimOnANoticeFromTheNextProcessOfItsSender() {
+        discards.recordSentStablePosition(LEARNER_ID, HOLDER_ID, 1);
+        discards.recordStop(LEARNER_ID);
+        discards.recordDestroyedRows(second, Map.of(), Map.of());
+
+        discards.recordSentStablePosition(LEARNER_ID, HOLDER_ID, 1);
+        discards.recordDeliveredStablePosition(LEARNER_ID, HOLDER_ID, 1);
+
+        assertThat(discards.recordDiscard(HOLDER_ID, GroupRecord.newBuilder().setStablePosition(1).build())).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void excusesATrimOnANoticeOfAStoppedSenderOnlyBeforeANewGeneration(boolean hasNewGeneration) {
+        discards.recordSentStablePosition(LEARNER_ID, HOLDER_ID, 1);
+        discards.recordStop(LEARNER_ID);
+        discards.recordDestroyedRows(second, Map.of(), Map.of());
+
+        discards.recordNewGeneration(hasNewGeneration ? HOLDER_ID : WITNESS_ID);
+        discards.recordDeliveredStablePosition(LEARNER_ID, HOLDER_ID, 1);
+
+        assertThat(discards.recordDiscard(HOLDER_ID, GroupRecord.newBuilder().setStablePosition(1).build()) == null).isEqualTo(hasNewGeneration);
+    }
+
     /** Seed 95012944. */
     @Test
     void excusesTheReleaseThatAMapHadDecidedBeforeTheFault() {
@@ -121,6 +148,17 @@ class PendingDiscardsTest {
 
         assertThat(discards.recordRelease(HOLDER_ID, released, false, GENERATION))
                 .rejects(first);
+    }
+
+    @Test
+    void excusesNoUncomparedReleaseOfAGroupThatASiteHasMissed() {
+        destroyOtherRows(0, Map.of(HOLDER_ID, GENERATION));
+        GroupState state = GroupState.newBuilder().setAbsentSites(0b010).build();
+        VoterImage released = new VoterImage("holder", new HistoryNode(first, 2, Entry.getDefaultInstance(), state, first.ballot, 0));
+        released.commitPosition = 2;
+        released.stablePosition = 2;
+
+        assertThat(discards.recordRelease(HOLDER_ID, released, false, GENERATION)).rejects(first);
     }
 
     /** Returns the only replica whose rows survive another fault. Its entry at position 2 demotes {@link #DEMOTED_SITE}. */

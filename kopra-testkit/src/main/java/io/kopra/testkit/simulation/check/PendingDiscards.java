@@ -51,7 +51,14 @@ final class PendingDiscards {
             @Nullable Long releasedGeneration,
             boolean hasLaterGeneration) {
         Permit replaceLimits(Limits newLimits) {
-            return new Permit(memberId, newLimits, rowsNode, survivingRows, sentStablePositions, releasedGeneration, hasLaterGeneration);
+            return new Permit(
+                    memberId,
+                    newLimits,
+                    rowsNode,
+                    survivingRows,
+                    sentStablePositions,
+                    releasedGeneration,
+                    hasLaterGeneration);
         }
 
         Permit markLaterGeneration() {

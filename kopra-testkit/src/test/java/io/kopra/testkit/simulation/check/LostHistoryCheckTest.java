@@ -36,11 +36,11 @@ import io.kopra.core.proto.Skip;
 import io.kopra.core.proto.WalBatch;
 import io.kopra.core.replica.StoreKeys;
 import io.kopra.core.transaction.RowSpace;
-import io.kopra.testkit.simulation.cluster.TestClusters;
 import io.kopra.testkit.simulation.cluster.Machine;
 import io.kopra.testkit.simulation.cluster.PermittedLoss;
 import io.kopra.testkit.simulation.cluster.PermittedLoss.Cause;
 import io.kopra.testkit.simulation.cluster.SimulatedCluster;
+import io.kopra.testkit.simulation.cluster.TestClusters;
 import io.kopra.testkit.simulation.cluster.WipeCause;
 import io.kopra.testkit.simulation.workload.Action;
 import io.kopra.testkit.simulation.workload.ActionRegistry;
@@ -528,7 +528,9 @@ class LostHistoryCheckTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void acceptsAReportOfLostRowsFromAFormerVoterOnlyDuringItsCutover(boolean hasCutover) {
-        syncRecord(3, GroupRecord.newBuilder().addLearnedEntries(createEntry(first)).setStablePosition(1));
+        syncRecord(
+                3,
+                GroupRecord.newBuilder().addLearnedEntries(createEntry(first)).setStablePosition(1));
         List.of(1, 2).forEach(memberId -> checker.onDisksWiped(getMachine(memberId), WipeCause.FAULT));
         syncShardRecord(3, shard, record -> {
             record.setEpoch(2).setMemberIds(2, 4);
@@ -552,12 +554,17 @@ class LostHistoryCheckTest {
         demotion.getStateBuilder().getPlacementBuilder().setFullSites(0b001).setReplicaChangePosition(2);
         submitRequest(Request.newBuilder().setCommit(createCommit(lost)));
         acceptEntry(2, demotion, 1, 2);
-        List.of(1, 2).forEach(memberId -> syncRecord(memberId, GroupRecord.newBuilder().setCommitPosition(2)));
+        List.of(1, 2)
+                .forEach(memberId ->
+                        syncRecord(memberId, GroupRecord.newBuilder().setCommitPosition(2)));
         checker.onFrameDelivered(getMachine(2), createListing(2, true));
         syncRecord(2, GroupRecord.newBuilder().setStablePosition(2));
         checker.onDisksWiped(getMachine(1), WipeCause.FAULT);
         permitLoss(Cause.RECOVERY, Set.of(3));
-        syncShardRecord(2, hasNewGeneration ? shard : 1 - shard, record -> record.setEpoch(2).setGeneration(7));
+        syncShardRecord(
+                2,
+                hasNewGeneration ? shard : 1 - shard,
+                record -> record.setEpoch(2).setGeneration(7));
 
         syncRecord(2, GroupRecord.newBuilder().setDropsRows(true));
 
@@ -575,7 +582,8 @@ class LostHistoryCheckTest {
         if (!hasSurvivingRows) {
             checker.onDisksWiped(getMachine(2), WipeCause.FAULT);
         }
-        int systemShard = ShardRecords.computeSystemShard(cluster.getMembership().getLatestMap());
+        int systemShard =
+                ShardRecords.computeSystemShard(cluster.getMembership().getLatestMap());
         syncShardRecord(1, systemShard, record -> record.setEpoch(2).setMemberIds(2, 4));
 
         checker.onDisksWiped(getMachine(1), WipeCause.FAULT);
@@ -736,7 +744,8 @@ class LostHistoryCheckTest {
                 .setHistoryId(position)
                 .getPlacementBuilder()
                 .setFullSites(0b011);
-        for (GroupRecord.Builder record : List.of(accept, GroupRecord.newBuilder().setCommitPosition(position))) {
+        for (GroupRecord.Builder record :
+                List.of(accept, GroupRecord.newBuilder().setCommitPosition(position))) {
             memberIds.forEach(memberId -> syncSystemRecord(memberId, record));
         }
     }
@@ -745,12 +754,15 @@ class LostHistoryCheckTest {
         checker.onBatchDurable(
                 getMachine(memberId),
                 ++lastSequence,
-                WalBatch.newBuilder().addFormat1Records(record.setGroupId(ShardRecords.SYSTEM_GROUP_ID)).build());
+                WalBatch.newBuilder()
+                        .addFormat1Records(record.setGroupId(ShardRecords.SYSTEM_GROUP_ID))
+                        .build());
     }
 
     /** The member syncs the second map, in which {@code edit} has changed the record of {@code editedShard}. */
     private void syncShardRecord(int memberId, int editedShard, Consumer<Shard.Builder> edit) {
-        ShardMap.Builder shardMap = cluster.getMembership().getLatestMap().toBuilder().setVersion(2);
+        ShardMap.Builder shardMap =
+                cluster.getMembership().getLatestMap().toBuilder().setVersion(2);
         edit.accept(shardMap.getShardsBuilder(editedShard));
         syncMetadata(memberId, StoreKeys.SHARD_MAP, shardMap.build().toByteString());
     }

@@ -105,7 +105,9 @@ class PendingDiscardsTest {
         discards.recordSentStablePosition(LEARNER_ID, HOLDER_ID, 1);
         discards.recordDeliveredStablePosition(LEARNER_ID, HOLDER_ID, 1);
 
-        assertThat(discards.recordDiscard(HOLDER_ID, GroupRecord.newBuilder().setStablePosition(1).build())).isNull();
+        assertThat(discards.recordDiscard(
+                        HOLDER_ID, GroupRecord.newBuilder().setStablePosition(1).build()))
+                .isNull();
     }
 
     @ParameterizedTest
@@ -118,7 +120,11 @@ class PendingDiscardsTest {
         discards.recordNewGeneration(hasNewGeneration ? HOLDER_ID : WITNESS_ID);
         discards.recordDeliveredStablePosition(LEARNER_ID, HOLDER_ID, 1);
 
-        assertThat(discards.recordDiscard(HOLDER_ID, GroupRecord.newBuilder().setStablePosition(1).build()) == null).isEqualTo(hasNewGeneration);
+        assertThat(discards.recordDiscard(
+                                HOLDER_ID,
+                                GroupRecord.newBuilder().setStablePosition(1).build())
+                        == null)
+                .isEqualTo(hasNewGeneration);
     }
 
     /** Seed 95012944. */
@@ -154,11 +160,13 @@ class PendingDiscardsTest {
     void excusesNoUncomparedReleaseOfAGroupThatASiteHasMissed() {
         destroyOtherRows(0, Map.of(HOLDER_ID, GENERATION));
         GroupState state = GroupState.newBuilder().setAbsentSites(0b010).build();
-        VoterImage released = new VoterImage("holder", new HistoryNode(first, 2, Entry.getDefaultInstance(), state, first.ballot, 0));
+        VoterImage released =
+                new VoterImage("holder", new HistoryNode(first, 2, Entry.getDefaultInstance(), state, first.ballot, 0));
         released.commitPosition = 2;
         released.stablePosition = 2;
 
-        assertThat(discards.recordRelease(HOLDER_ID, released, false, GENERATION)).rejects(first);
+        assertThat(discards.recordRelease(HOLDER_ID, released, false, GENERATION))
+                .rejects(first);
     }
 
     /** Returns the only replica whose rows survive another fault. Its entry at position 2 demotes {@link #DEMOTED_SITE}. */

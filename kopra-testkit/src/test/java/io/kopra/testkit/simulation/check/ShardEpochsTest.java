@@ -9,7 +9,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ShardEpochsTest {
-    private final ShardMap firstMap = TestClusters.createCluster().getMembership().getLatestMap();
+    private final ShardMap firstMap =
+            TestClusters.createCluster().getMembership().getLatestMap();
     private final ShardEpochs epochs = new ShardEpochs(firstMap.getShards(0), _ -> false);
 
     /** Seed 93002410. A lost map has version 9, and version 5 replaces member 3 in its site. */

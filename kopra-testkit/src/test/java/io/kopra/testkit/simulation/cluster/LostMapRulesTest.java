@@ -114,7 +114,8 @@ class LostMapRulesTest implements ClusterObserver {
     private ShardMap createRecoveryMap(long version, long resetToken) {
         ShardMap.Builder shardMap = firstMap.toBuilder().setVersion(version);
         shardMap.getShardsBuilderList()
-                .forEach(record -> record.setEpoch(version).setIsRecovering(true).setResetToken(resetToken));
+                .forEach(
+                        record -> record.setEpoch(version).setIsRecovering(true).setResetToken(resetToken));
         return shardMap.build();
     }
 }

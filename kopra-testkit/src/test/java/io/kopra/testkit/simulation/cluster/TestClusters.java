@@ -1,6 +1,5 @@
 package io.kopra.testkit.simulation.cluster;
 
-import io.kopra.testkit.simulation.cluster.SeededRandom;
 import java.util.List;
 
 /** Clusters for the tests of the checks. */

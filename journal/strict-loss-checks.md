@@ -122,9 +122,9 @@ Any change of the protocol redraws the seeds. Each was traced on its own build, 
 | Seeds | Error of the checks | Rule now |
 |---|---|---|
 | 82016422, 82008557, 91000426, 92000108, 93002290, 94001350 | A node discarded its copy just after a fault, on a holder's word from before it. No node can tell that run from one in which the discard came first, and that one passes | `PendingDiscards` excuses a trim, a drop or a release that the same process could have decided before the fault, for only the entries in the destroyed rows |
-| 96001288 | A demoted site synced the drop of its rows 0.4 ms after a rollback, on a notice from before it. That rule knew only drops with a skip | It also covers a site whose demotion was stable in a notice from before the fault |
+| 96001288 | A demoted site synced the drop of its rows 0.4 ms after a rollback, on a notice from before it. That rule knew only drops with a skip | It also covers a site whose demotion was stable in a notice from before the fault, until it syncs a new generation |
 | 95012944 | A former voter had finished its release check before the fault, and synced the deletion after it. A stable group needs no reply in that check | It also covers such a group, if the process had saved the releasing map before the fault, and the generation is unchanged. Otherwise see [release_check_outlives_recovery](bugs/release_check_outlives_recovery.md) |
-| 97100195 | A witness trimmed on a notice that was in flight when both full sites were wiped | A delivered stable position counts as from before the fault if its sender had sent it to that process by then |
+| 97100195 | A witness trimmed on a notice that was in flight when both full sites were wiped | A delivered stable position counts as from before the fault if its sender had sent it to that process by then. That ends with a new generation, or when the sender's next process sends one |
 | 95009175 | An entry of the system group needed one voter's rows and another's log. The rollback of the first restored a map in which the second was a joiner, so no fault was charged with the entry | A fault always excuses what no disk can rebuild after it |
 | 82003250 | A former voter deleted the last rows of the system group. The exemption for members that are no sources had used a rolled-back map | Its release excuses that group's entries from before the last loss |
 | 91002153 | A skipped member's entry replaced an announced one in the system group, whose map all members had saved | Permitted after a forced start, if the next map descends from the replaced one |
@@ -140,7 +140,7 @@ Any change of the protocol redraws the seeds. Each was traced on its own build, 
 
 A release counts only the replies to the last comparison that its process has requested.
 
-The last four rules and the one for former voters have no test of their own.
+`LostMapRulesTest` and `ShardEpochsTest` test the last four rules, and `LostHistoryCheckTest` tests the report of a former voter. Each has an accepted and a rejected case.
 
 Seeds 94002175 and 93000049 show [silent_joiner_brings_lost_history](bugs/silent_joiner_brings_lost_history.md), which is fixed only in part. They were not run again.
 
@@ -152,6 +152,29 @@ On 8aa7df5c, 4,000 default seeds from 95000000 passed, and three of 3,000 with a
 Seeds 94004349 (`unsaved commit`, on 4fc932f9) and 92001792 (`false data loss`, on e2c1cfca) failed with a loss before the last fixes, and are not traced.
 
 Of 3,750 seeds with a loss on the commits between these fixes, 7 failed. Afterwards, 1,600 with a loss and 950 of the default mix had no failure; 400 and 200 of them ran on the last commit.
+
+## Second reading of the last changes
+
+A model that had written none of them read each change to the simulator or to an existing test since 9d580d6d.
+
+| Change | Verdict |
+|---|---|
+| A demoted site's drop (96001288) | Right, but too loose. It also excused a drop after the process had synced a recovery, and so knew of the loss. Narrowed |
+| A notice in flight (97100195) | Right, but too loose. It compared only positions, so a dropped notice excused one from the rolled-back sender's other history, or one after a recovery. Narrowed. A repetition by the same sending process is still excused |
+| A release without a comparison (95012944) | Right. The node has no sign of the loss before a new generation. It would miss a node that omits a stable group although the generation had changed before the fault |
+| What no disk can rebuild (95009175) | Right: it excuses only the exact difference that the fault makes. It now has a test of both cases |
+| Repeated incarnations (96000592) | Right. The two entries are never on a disk together, and the rule needs a permitted loss |
+| A discarding disk (96002524) | Right. The reporter cannot tell it from an empty one. The rule ignores why the node discards, which `false data loss` and `unsaved commit` still check |
+| Only the last comparison counts | Stricter than before |
+| `pinEndsWithTheNodeThatHasForwardedIt` | The old test was wrong: its read moved the pin to a live connection. The new one allows 42 s instead of 60 s |
+| `newClientIgnoresTheOnlySeedOfAnotherCluster` | The old fake executed batches that a real node refuses. The test still shows the bug |
+| Fake reports in `MapPlannerTest` | Right. A new test covers a member that is not ready |
+| Fake reports in `OperatorChangeChecker` | They no longer had a leaving member that is still erasing. It now plans with both reports |
+| `bothSidesOfAContradictionStartIfTheyAreForcedInTurn` | Stricter: a full audit replaces the wait for the start |
+| Tests of indexes, leases and a full disk | As strict. The fixed cases of `KnownBackupBugsTest` are in `RestoredIndexesTest` |
+
+Four faulty variants of the product ran against these checks. `unsaved commit` found a release check that outlives its generation, and a promoted witness that skips its entries.
+The tests' own assertions found a trim on every stream notice, and a pin that never expires. The two narrowed rules were shown loose by invalid histories, not by a variant.
 
 ## Wrong guesses
 

@@ -524,7 +524,7 @@ class LostHistoryCheckTest {
         checker.onLostRowsReported(getMachine(3));
     }
 
-    /** Seed 91002122. Member 3 is a source only while member 4 joins in its place. */
+    /** Member 3 is a source only while member 4 joins in its place. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void acceptsAReportOfLostRowsFromAFormerVoterOnlyDuringItsCutover(boolean hasCutover) {

@@ -13,7 +13,7 @@ Also `recovery_lists_no_affected_groups`, which has the same cause.
 
 **Rejected.** A saved copy without pages for each affected group. The heap holds every copy's record, and a recovery can empty millions of groups. The state is replicated for free.
 
-**Not covered.** Entries that are not on the heap are saved in the background, so a crash or a full disk can lose that copy.
+**Not covered.** Rows and [long logs](clean_restart_drops_lost_rows_copies.md) are saved in the background, so a restart or a full disk can lose that copy.
 A group that has lost its latest commits entirely is not listed, since no survivor knows of them.
 
 **Cost.** About 20 bytes in the state of such a group, from cluster version 3. Several replicas may save the same entries.

@@ -39,6 +39,9 @@ public final class ReplicaSaver {
     /** Each may wait for the timeout of one receiver, while the waiting snapshots prevent the cleaning of a full disk. */
     private static final int MAX_BACKGROUND_RESTARTS = 4;
 
+    /** The event loop stops reading the stored entries of one {@code LOST_ROWS} copy at this size. */
+    private static final int MAX_INLINE_READ_BYTES = 64 << 10;
+
     private final NodeRuntime runtime;
     private final LocalVoter localVoter;
     private final BatchWriter batches;
@@ -320,17 +323,49 @@ public final class ReplicaSaver {
     void saveGivenUpWrites(Replica replica, long rowsPosition) {
         long firstPosition = Math.max(rowsPosition, replica.getStablePosition()) + 1;
         if ((replica.hasRows() && replica.getCommitPosition() > rowsPosition)
-                || firstPosition < replica.getFirstHeapPosition()) {
+                || !trySaveLostEntries(replica, firstPosition)) {
             saveInBackground(replica, SavedCopy.Cause.LOST_ROWS, SavedCopyRecord.Stage.REPORTED);
-        } else if (firstPosition <= replica.getLastPosition()) {
-            saveHeapEntries(replica, firstPosition, SavedCopy.Cause.LOST_ROWS, SavedCopyRecord.Stage.REPORTED);
         }
+    }
+
+    /**
+     * Saves the entries from {@code firstPosition} on in the open batch, so that they are durable with their discard. Blocks to read
+     * those that are not on the heap. Returns false if these exceed {@link #MAX_INLINE_READ_BYTES}, or storage cannot take them.
+     */
+    private boolean trySaveLostEntries(Replica replica, long firstPosition) {
+        if (firstPosition > replica.getLastPosition()) {
+            return true;
+        }
+        long firstHeapPosition = Math.max(firstPosition, replica.getFirstHeapPosition());
+        ArrayDeque<Entry> entries = new ArrayDeque<>();
+        if (firstPosition < firstHeapPosition && !runtime.isDiskFull() && !batches.isBacklogged()) {
+            try (StoreSnapshot snapshot = runtime.environment().storage().acquireSnapshot()) {
+                entries.addAll(replica.getStoredEntries()
+                        .loadEntries(
+                                snapshot,
+                                replica.getGroupKey(),
+                                firstPosition,
+                                firstHeapPosition - 1,
+                                MAX_INLINE_READ_BYTES));
+            }
+        }
+        if (firstPosition + entries.size() < firstHeapPosition) {
+            return false;
+        }
+        entries.addAll(replica.copyEntriesFrom(firstHeapPosition));
+        saveEntries(replica, entries, SavedCopy.Cause.LOST_ROWS, SavedCopyRecord.Stage.REPORTED);
+        return true;
     }
 
     private void saveHeapEntries(
             Replica replica, long firstPosition, SavedCopy.Cause cause, SavedCopyRecord.Stage stage) {
+        saveEntries(replica, new ArrayDeque<>(replica.copyEntriesFrom(firstPosition)), cause, stage);
+    }
+
+    /** {@code entries} end at the replica's last position. */
+    private void saveEntries(
+            Replica replica, ArrayDeque<Entry> entries, SavedCopy.Cause cause, SavedCopyRecord.Stage stage) {
         SavedCopyRecord.Builder record = copies.startCopy(replica, cause, replica.getLastPosition());
-        ArrayDeque<Entry> entries = new ArrayDeque<>(replica.copyEntriesFrom(firstPosition));
         while (!entries.isEmpty()) {
             long position = replica.getLastPosition() + 1 - entries.size();
             SavedPage page = createPage(replica, position, pollPage(entries));

@@ -176,6 +176,9 @@ A model that had written none of them read each change to the simulator or to an
 Four faulty variants of the product ran against these checks. `unsaved commit` found a release check that outlives its generation, and a promoted witness that skips its entries.
 The tests' own assertions found a trim on every stream notice, and a pin that never expires. The two narrowed rules were shown loose by invalid histories, not by a variant.
 
+With the narrowed rules, 1,400 seeds with a loss (400 from 98500000, and 1,000 from 98501000) had no `unsaved commit`. Seed 98501645 violates `progress`, also on 81f574bd, and its cause is not traced.
+After a rollback and a forced start of three of five sites, two sites fail. A commit from a third then gets `NO_MAJORITY`, with one reachable voter.
+
 ## Wrong guesses
 
 - A returned disk first withdrew the excuses of everything that any disk held. That blamed the product for a copy on an exempt member (71000111). It now withdraws only what that disk adds.

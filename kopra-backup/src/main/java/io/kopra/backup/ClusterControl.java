@@ -12,11 +12,16 @@ import io.kopra.api.proto.MembershipChange;
 import io.kopra.api.proto.ProcedureState;
 import io.kopra.api.proto.ProcedureVersion;
 import io.kopra.api.proto.ShardMap;
+import io.kopra.backup.repository.Repository;
+import io.kopra.backup.repository.RestoreLeases;
 import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.client.AdminClient;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Starts and ends backups and restores in the shard map. Needs an admin certificate. Thread-safe. */
 public final class ClusterControl {
@@ -53,6 +58,17 @@ public final class ClusterControl {
     /** Returns the latest committed map. */
     public ShardMap fetchCurrentMap() {
         return submitChange(BackupChange.Kind.READ, 0);
+    }
+
+    /** Runs {@code restore} under a lease. That has the current map's count of cancellations, so only a later one ends it. */
+    public <T> T callWithRestoreLease(
+            Repository repository,
+            String backupId,
+            List<String> scope,
+            Consumer<String> progressPrinter,
+            Supplier<T> restore) {
+        return new RestoreLeases(repository)
+                .callWithLease(backupId, fetchCurrentMap(), scope, progressPrinter, restore);
     }
 
     /** Returns the resulting map. A start throws if another command has already ended what it started. */

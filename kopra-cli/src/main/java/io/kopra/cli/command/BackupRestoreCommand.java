@@ -6,7 +6,6 @@ import com.google.gson.JsonObject;
 import io.kopra.api.KeyRanges;
 import io.kopra.api.KopraException;
 import io.kopra.api.proto.ErrorCode;
-import io.kopra.api.proto.ShardMap;
 import io.kopra.api.proto.Timer;
 import io.kopra.backup.BackupRestorer;
 import io.kopra.backup.ClusterControl;
@@ -17,7 +16,6 @@ import io.kopra.backup.repository.Backup;
 import io.kopra.backup.repository.BackupLineage;
 import io.kopra.backup.repository.LatestBackups;
 import io.kopra.backup.repository.Repository;
-import io.kopra.backup.repository.RestoreLeases;
 import io.kopra.cli.framework.CommandError;
 import io.kopra.cli.framework.CommandResult;
 import io.kopra.cli.framework.ExitStatus;
@@ -125,11 +123,7 @@ final class BackupRestoreCommand implements KopraCommand {
                             .formatted(describeBackup(backup), runId));
             if (groupId == null) {
                 BackupRestorer.ClusterResult result = protectBackup(
-                        repository,
-                        backup,
-                        control.getShardMap(),
-                        terminal,
-                        () -> restorer.restoreCluster(runId, otherGroups));
+                        repository, backup, control, terminal, () -> restorer.restoreCluster(runId, otherGroups));
                 return createResult(
                         backup,
                         runId,
@@ -144,11 +138,7 @@ final class BackupRestoreCommand implements KopraCommand {
             String target = Objects.requireNonNullElse(targetGroupId, groupId);
             String source = groupId;
             BackupRestorer.GroupResult result = protectBackup(
-                    repository,
-                    backup,
-                    control.getShardMap(),
-                    terminal,
-                    () -> restorer.restoreGroup(runId, source, target));
+                    repository, backup, control, terminal, () -> restorer.restoreGroup(runId, source, target));
             boolean hasTimers =
                     client.listTimers(target, KeyRanges.ALL_KEYS, options.connection.getTimeout()).timers().stream()
                             .anyMatch(Timer::getIsSuspended);
@@ -186,16 +176,15 @@ final class BackupRestoreCommand implements KopraCommand {
     }
 
     private <T> T protectBackup(
-            Repository repository, Backup backup, ShardMap shardMap, Terminal terminal, Supplier<T> restore) {
-        String clusterId = shardMap.getClusterId();
+            Repository repository, Backup backup, ClusterControl control, Terminal terminal, Supplier<T> restore) {
+        String clusterId = control.getShardMap().getClusterId();
         List<String> scope = groupId == null
                 ? List.of(clusterId)
                 : List.of(clusterId, groupId, Objects.requireNonNullElse(targetGroupId, groupId));
         return options.file != null
                 ? restore.get()
-                : new RestoreLeases(repository)
-                        .callWithLease(
-                                backup.getManifest().getBackupId(), shardMap, scope, terminal::printProgress, restore);
+                : control.callWithRestoreLease(
+                        repository, backup.getManifest().getBackupId(), scope, terminal::printProgress, restore);
     }
 
     /** Takes no earlier backup in place of an unknown one, which is the right one if the cluster's disks were rolled back. */

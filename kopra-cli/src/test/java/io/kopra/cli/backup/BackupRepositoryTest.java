@@ -40,6 +40,8 @@ import io.kopra.backup.repository.BackupDeleter;
 import io.kopra.backup.repository.BackupIds;
 import io.kopra.backup.repository.CutLease;
 import io.kopra.backup.repository.Repository;
+import io.kopra.backup.repository.RestoreLeases;
+import io.kopra.backup.storage.BackupException;
 import io.kopra.backup.storage.ConcurrentTasks;
 import io.kopra.backup.storage.ObjectStore;
 import io.kopra.backup.storage.ZipStore;
@@ -780,6 +782,28 @@ class BackupRepositoryTest {
 
     private AdminClient openAdminClient() throws IOException {
         return new AdminClient(ClientConfig.loadFile(directory.resolve("original.yaml")));
+    }
+
+    @Test
+    void cancelDoesNotEndTheLeaseOfALaterRestoreThatHasAnOutdatedMap() {
+        String backupId = cluster.runBackupCommand(0, "create", "--repository=" + root)
+                .get("backup_id")
+                .getAsString();
+        try (AdminClient admin = cluster.openAdminClient();
+                Repository repository = openRepository()) {
+            ClusterControl outdatedControl = createControl(admin);
+            cluster.runBackupCommand(0, "cancel");
+
+            assertThatThrownBy(() -> outdatedControl.callWithRestoreLease(
+                            repository, backupId, List.of("group"), _ -> {}, () -> {
+                                throw new BackupException("UNAVAILABLE", "injected");
+                            }))
+                    .hasMessage("injected");
+
+            assertThat(new RestoreLeases(repository)
+                            .findCancelledLeaseIds(createControl(admin).fetchCurrentMap(), _ -> {}))
+                    .isEmpty();
+        }
     }
 
     private static ClusterControl createControl(AdminClient admin) {

@@ -19,6 +19,7 @@ import io.kopra.core.replica.BatchWriter;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,6 +49,9 @@ public final class SavedCopyTransfers {
         int pageIndex;
         long deadlineNanos = Long.MIN_VALUE;
 
+        /** The receivers that had no space for a discarded tail. */
+        final Set<String> fullAddresses = new HashSet<>();
+
         /** Only for a copy that this disk does not store. It gets whether the receiver has stored the page. */
         Consumer<Boolean> onReceipt = _ -> {};
     }
@@ -61,7 +65,7 @@ public final class SavedCopyTransfers {
     private final Map<Long, Transfer> unstoredTransfersByCopyId = new TreeMap<>();
     private final Map<Long, Long> pageDeadlineNanosByCopyId = new HashMap<>();
 
-    /** When each receiver last let a transfer time out. Every later transfer tries those last. */
+    /** When each receiver last let a transfer time out, or dropped its copy. Every later transfer tries those last. */
     private final Map<String, Long> timeoutNanosByAddress = new HashMap<>();
 
     private long reviewedMapVersion;
@@ -228,7 +232,7 @@ public final class SavedCopyTransfers {
         } else if (handshake.getSavedCopyPart().getRecord().getStage() == SavedCopyRecord.Stage.DISCARDED_TAIL) {
             // A full disk retains no tail, and the sender's rebuild must not wait for one.
             SavedCopy copy = handshake.getSavedCopyPart().getRecord().getCopy();
-            sendReceipt(frame.getSenderAddress(), copy.getCopyId(), copy.getPageCount());
+            sendReceipt(frame.getSenderAddress(), copy.getCopyId(), copy.getPageCount(), /* isDropped= */ true);
         }
     }
 
@@ -247,7 +251,10 @@ public final class SavedCopyTransfers {
             return;
         }
         SavedCopyRecord record = Objects.requireNonNull(copies.findRecord(receipt.getCopyId()));
-        if (receipt.getPageCount() < record.getCopy().getPageCount()) {
+        if (receipt.getIsDropped() && transfer.fullAddresses.add(address)) {
+            // This receiver is selected again only after all others, and the tail is then given up.
+            restartTransfer(record, transfer);
+        } else if (receipt.getPageCount() < record.getCopy().getPageCount()) {
             sendPage(record, transfer, receipt.getPageCount());
         } else {
             transfersByCopyId.remove(receipt.getCopyId());
@@ -281,13 +288,15 @@ public final class SavedCopyTransfers {
             pageDeadlineNanosByCopyId.compute(
                     copyId, (_, _) -> isLast ? null : computeDeadlineNanos(PAGE_TIMEOUT_LEASES));
         }
-        sendReceipt(address, copyId, pageCount);
+        sendReceipt(address, copyId, pageCount, /* isDropped= */ false);
     }
 
-    private void sendReceipt(String address, long copyId, int pageCount) {
+    private void sendReceipt(String address, long copyId, int pageCount, boolean isDropped) {
         Handshake.Builder receipt = Handshake.newBuilder()
-                .setSavedCopyReceipt(
-                        SavedCopyReceipt.newBuilder().setCopyId(copyId).setPageCount(pageCount));
+                .setSavedCopyReceipt(SavedCopyReceipt.newBuilder()
+                        .setCopyId(copyId)
+                        .setPageCount(pageCount)
+                        .setIsDropped(isDropped));
         batches.runAfterSync(() -> sender.sendHandshake(address, shardMap.get(), receipt));
     }
 

@@ -255,6 +255,25 @@ class SavedCopyScenarioTest {
         } else {
             loseCommitOfRestoredLeader();
         }
+        assertUnreportedCopiesOutliveRemoval(() -> {});
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {B, C})
+    void discardedTailIsNotHandedToAFullDisk(int fullSite) {
+        loseCommitOfRestoredLeader();
+
+        assertUnreportedCopiesOutliveRemoval(() -> {
+            String nodeName = script.getMachine(A).getName();
+            assertThat(script.changeMembership(B, MembershipChange.newBuilder().setDrain(nodeName)))
+                    .isNull();
+            script.awaitSettledMembers();
+            Runnable _ = script.getHardware(fullSite).fullDisk.addHold();
+        });
+    }
+
+    /** Removes the node of site A, after {@code beforeRemoval}. */
+    private void assertUnreportedCopiesOutliveRemoval(Runnable beforeRemoval) {
         forked.includesUnreported = true;
         List<SavedCopy> copies = listUnreportedCopies(A);
         assertThat(copies).isNotEmpty();
@@ -262,6 +281,7 @@ class SavedCopyScenarioTest {
         assertThat(script.changeMembership(B, MembershipChange.newBuilder().setAdd(newNode)))
                 .isNull();
         script.awaitSettledMembers();
+        beforeRemoval.run();
 
         script.cluster.markRetiring(script.getMachine(A));
         assertThat(script.changeMembership(

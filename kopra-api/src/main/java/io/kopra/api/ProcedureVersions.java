@@ -12,6 +12,8 @@ public final class ProcedureVersions {
     public static final int MAX_VERSION_COUNT = 10;
     public static final int MAX_JAR_COUNT = 32;
 
+    private static final int RESET_TOKEN_CLUSTER_VERSION = 3;
+
     private ProcedureVersions() {}
 
     /** Version 0 always exists, and has no jar. */
@@ -57,6 +59,22 @@ public final class ProcedureVersions {
                         .setRevision(state.getRevision() + 1)
                         .setActiveNumber(number)
                         .build();
+    }
+
+    /**
+     * Returns {@code next}, an operator's change of {@code shardMap}, with the map's reset token. So the first command after a loss takes a
+     * revision even if its version is already active, and no node repeats a lost deployment afterwards.
+     */
+    public static ProcedureState addResetToken(ShardMap shardMap, ProcedureState next) {
+        long resetToken = shardMap.getShards(Shards.computeShard(Shards.SYSTEM_GROUP_ID, shardMap.getShardsCount()))
+                .getResetToken();
+        if (resetToken == next.getResetToken() || shardMap.getClusterVersion() < RESET_TOKEN_CLUSTER_VERSION) {
+            return next;
+        }
+        return next.toBuilder()
+                .setRevision(shardMap.getProcedures().getRevision() + 1)
+                .setResetToken(resetToken)
+                .build();
     }
 
     /**

@@ -10,6 +10,9 @@ public final class Shards {
     /** Group ids with this prefix are reserved for the cluster's own state. */
     public static final String SYSTEM_GROUP_PREFIX = "kopra/";
 
+    /** The group that stores the shard map. */
+    public static final String SYSTEM_GROUP_ID = SYSTEM_GROUP_PREFIX + "shard-map";
+
     /** A system group with this prefix stores one deployed jar. Admins may write it, and backups include it. */
     public static final String JAR_GROUP_PREFIX = SYSTEM_GROUP_PREFIX + "jars/";
 

@@ -98,12 +98,12 @@ public final class ClusterControl {
 
     /** Deploys the stored jars of {@code version}, unless they are active. */
     void activateProcedures(ProcedureVersion version) {
-        ProcedureState state = fetchCurrentMap().getProcedures();
+        ShardMap current = fetchCurrentMap();
+        ProcedureState next = version.getNumber() == 0
+                ? ProcedureVersions.activateVersion(current.getProcedures(), 0)
+                : ProcedureVersions.addVersion(current.getProcedures(), version);
         submitChange(MembershipChange.newBuilder()
-                .setSetProcedures(
-                        version.getNumber() == 0
-                                ? ProcedureVersions.activateVersion(state, 0)
-                                : ProcedureVersions.addVersion(state, version))
+                .setSetProcedures(ProcedureVersions.addResetToken(current, next))
                 .build());
     }
 

@@ -18,7 +18,6 @@ import io.kopra.client.AdminClient;
 import io.kopra.client.KopraClient;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.server.procedure.JarStore;
-import io.kopra.server.procedure.LastDeployment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,7 +85,7 @@ public final class ProcedureDeployer {
             requireNoRemoval(view, next, names);
         }
         MembershipChange.Builder change =
-                MembershipChange.newBuilder().setSetProcedures(LastDeployment.addResetToken(view.shardMap(), next));
+                MembershipChange.newBuilder().setSetProcedures(ProcedureVersions.addResetToken(view.shardMap(), next));
         ShardMap shardMap = membership.submitChange(view, change, repeatAdvice);
         if (!next.equals(getState()) && !shardMap.getBackup().getIsRestoring()) {
             deleteOtherJars.run();

@@ -14,6 +14,7 @@ import io.kopra.cli.Main;
 import io.kopra.client.AdminClient;
 import io.kopra.client.KopraClient;
 import io.kopra.client.config.PemFiles;
+import io.kopra.core.model.ShardRecords;
 import io.kopra.junit.KnownBug;
 import io.kopra.server.security.Credential;
 import java.io.IOException;
@@ -54,6 +55,36 @@ class BackupFaultsTest {
     @AfterEach
     void stopCluster() throws IOException {
         cluster.close();
+    }
+
+    @Test
+    void restoreOfTheClusterEndsTheRepetitionOfALostDeployment() {
+        try (AdminClient admin = cluster.openAdminClient()) {
+            String address = admin.fetchShardMap(TIMEOUT).join().getMembers(0).getAddress();
+            MembershipChange.Builder deployment = MembershipChange.newBuilder();
+            deployment
+                    .getSetProceduresBuilder()
+                    .setRevision(1)
+                    .addVersionsBuilder()
+                    .setNumber(1);
+            admin.callMethod(address, AdminGrpc.getChangeMembershipMethod(), deployment.build(), TIMEOUT)
+                    .join();
+            String backupId = cluster.runBackupCommand(0, "create", repositoryOption)
+                    .get("backup_id")
+                    .getAsString();
+            MembershipChange rollback =
+                    MembershipChange.newBuilder().setDeclareRollback(true).build();
+            long resetToken = ShardRecords.getSystemShard(
+                            admin.callMethod(address, AdminGrpc.getChangeMembershipMethod(), rollback, TIMEOUT)
+                                    .join())
+                    .getResetToken();
+
+            cluster.runBackupCommand(0, "restore", repositoryOption, "--all", "--backup", backupId);
+
+            assertThat(admin.fetchShardMap(TIMEOUT).join().getProcedures().getResetToken())
+                    .isNotZero()
+                    .isEqualTo(resetToken);
+        }
     }
 
     @Test

@@ -28,7 +28,7 @@ public final class ShardRecords {
     public static final int NO_MEMBER = 0;
 
     /** The group whose one row is the committed shard map. */
-    public static final String SYSTEM_GROUP_ID = Shards.SYSTEM_GROUP_PREFIX + "shard-map";
+    public static final String SYSTEM_GROUP_ID = Shards.SYSTEM_GROUP_ID;
 
     private ShardRecords() {}
 

@@ -5,7 +5,6 @@ import io.kopra.api.ProcedureVersions;
 import io.kopra.api.proto.ProcedureState;
 import io.kopra.api.proto.ProcedureVersion;
 import io.kopra.api.proto.ShardMap;
-import io.kopra.core.model.ClusterVersions;
 import io.kopra.core.model.ShardRecords;
 import io.kopra.storage.DurableFiles;
 import java.io.IOException;
@@ -123,21 +122,6 @@ public final class LastDeployment {
             recorded = seen;
         }
         saveIfChanged();
-    }
-
-    /**
-     * Returns {@code next}, an operator's change of {@code shardMap}, with the map's reset token. So the first command after a loss takes a
-     * revision even if its version is already active, and no node repeats a lost deployment afterwards.
-     */
-    public static ProcedureState addResetToken(ShardMap shardMap, ProcedureState next) {
-        long resetToken = ShardRecords.getSystemShard(shardMap).getResetToken();
-        if (resetToken == next.getResetToken() || ClusterVersions.getVersion(shardMap) < ClusterVersions.RELEASE_0_7) {
-            return next;
-        }
-        return next.toBuilder()
-                .setRevision(shardMap.getProcedures().getRevision() + 1)
-                .setResetToken(resetToken)
-                .build();
     }
 
     private boolean hasCommandAfterLoss(ShardMap shardMap) {

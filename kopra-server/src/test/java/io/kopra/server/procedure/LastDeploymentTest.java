@@ -143,7 +143,7 @@ class LastDeploymentTest {
     }
 
     private void commitCommand(ProcedureState state) {
-        commitState(LastDeployment.addResetToken(shardMap, state));
+        commitState(ProcedureVersions.addResetToken(shardMap, state));
     }
 
     private void commitState(ProcedureState state) {

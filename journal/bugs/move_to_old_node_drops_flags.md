@@ -8,6 +8,6 @@
 
 **Fix.** `AccountTransfer` stores the newer flags on the hidden copies before it shows them, which both releases execute. `flag_overrides`, which no release had, is removed. An old node also ignores `deadline_millis`: a MOVE that outlasts its claim then shows its copies, and gets `BYE` if another command has taken the claim over.
 
-**Cost.** One commit for each distinct set of flags that was stored during the copying.
+**Cost.** One commit if flags were stored during the copying. On a node of 0.6.0, one more for each distinct set: see `move_expires_replacing_flags`.
 
 **Test.** `InterruptedTransferTest.moveKeepsNewFlagsIfTheTargetsLeaderRunsRelease06`.

@@ -6,7 +6,7 @@
 
 **Cause.** UIDNEXT came from the folder's row, and the UIDs from a scan at a later position. Only a known folder of the user's own account had both in one request. `STATUS (MESSAGES SIZE)` and `UID SEARCH` mixed positions likewise: the size included an uncounted message, and the result an unannounced UID.
 
-**Fix.** `KopraMessageMapper` caches the folder's row for the command, and ends every scan at that row's last UID. Unlike one prefetch, this also holds for a scan of many pages. A scan still sees later expunges and flags, so the `SIZE` of a STATUS can omit a message that is expunged during the command.
+**Fix.** `KopraMessageMapper` caches the folder's row for the command, and ends every scan at that row's last UID. Unlike one prefetch, this also holds for a scan of many pages. A scan still sees later expunges and flags, which caused `status_mixes_positions_beside_expunge`.
 
 **Cost.** One more read if the command has not cached the row.
 

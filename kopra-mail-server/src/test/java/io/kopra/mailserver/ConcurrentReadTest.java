@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.mockito.invocation.InvocationOnMock;
 
 /** Alice's INBOX, which has one message, changes between two reads of Bob's command. */
 @Tag("slow")
@@ -61,15 +62,41 @@ class ConcurrentReadTest extends ServerFixture {
         assertThat(bob.requireOk("SELECT " + SHARED)).contains("* 1 EXISTS").doesNotContain("UNSEEN");
     }
 
-    @Test
-    void statusSumsOnlyTheMessagesThatItCounts() throws IOException {
-        runBeforeScan(Tables.MESSAGES, () -> deliverMessages("b"));
+    @ParameterizedTest
+    @CsvSource({
+        "STATUS %s (MESSAGES SIZE DELETED), COPY 1 INBOX, 2",
+        "STATUS %s (MESSAGES SIZE DELETED), EXPUNGE, 0",
+        "LIST \"\" %s RETURN (STATUS (MESSAGES SIZE DELETED)), EXPUNGE, 0"
+    })
+    void statusSumsOnlyTheMessagesThatItCounts(String command, String concurrentCommand, long expectedCount)
+            throws IOException {
+        alice.requireOk("STORE 1 +FLAGS (\\Deleted)");
+        interceptor.runBefore(
+                ClientInterceptor.matchMethod("runReadOnlyTransaction").or(matchScan(Tables.MESSAGES)),
+                () -> alice.requireOk(concurrentCommand));
 
-        String response = bob.requireOk("STATUS " + SHARED + " (MESSAGES SIZE)");
+        String response = bob.requireOk(command.formatted(SHARED));
 
         assertThat(interceptor.hasIntercepted()).isTrue();
-        assertThat(parseNumber(response, "MESSAGES")).isEqualTo(1);
-        assertThat(parseNumber(response, "SIZE")).isEqualTo(createMessage("a").length());
+        assertThat(parseNumber(response, "MESSAGES")).isEqualTo(expectedCount);
+        assertThat(parseNumber(response, "DELETED")).isEqualTo(expectedCount);
+        assertThat(parseNumber(response, "SIZE"))
+                .isEqualTo(expectedCount * createMessage("a").length());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UID SEARCH", "UID SEARCH RETURN (ALL)"})
+    void searchReportsEveryChangeUpToItsModSeq(String command) throws IOException {
+        deliverMessages("b");
+        long modSeq = parseNumber(bob.requireOk("SELECT " + SHARED + " (CONDSTORE)"), "HIGHESTMODSEQ");
+        runBeforeScan(
+                Tables.MESSAGES,
+                () -> runBeforeScan(Tables.MESSAGES, () -> {
+                    alice.requireOk("UID STORE 1 +FLAGS (first)");
+                    alice.requireOk("UID STORE 2 +FLAGS (second)");
+                }));
+
+        assertThat(bob.requireOk(command + " MODSEQ " + modSeq)).contains("MODSEQ " + (modSeq + 2), "* 1 FETCH");
     }
 
     @ParameterizedTest
@@ -118,23 +145,26 @@ class ConcurrentReadTest extends ServerFixture {
                     Objects.requireNonNull(transaction.getValue(Tables.createStreamedTailKey(large.getContentId()))));
             return StreamedValue.createChunkPrefix(tail.uploadId()).bytes();
         });
-        runBeforeRead(query -> query.getGet().startsWith(chunkPrefix), () -> alice.requireOk("EXPUNGE"));
+        interceptor.runBefore(
+                matchRead(query -> query.getGet().startsWith(chunkPrefix)), () -> alice.requireOk("EXPUNGE"));
     }
 
     private void runBeforeScan(Table<?> table, Executable step) {
+        interceptor.runBefore(matchScan(table), step);
+    }
+
+    private Predicate<InvocationOnMock> matchScan(Table<?> table) {
         long folderId = readAliceGroup(transaction ->
                 Tables.FOLDERS.readRows(transaction, Selection.ALL).getFirst().getId());
         ByteString prefix =
                 table.createScan(Selection.matchPrefix(folderId)).getRange().getStart();
-        runBeforeRead(query -> query.getScan().getRange().getStart().startsWith(prefix), step);
+        return matchRead(query -> query.getScan().getRange().getStart().startsWith(prefix));
     }
 
-    private void runBeforeRead(Predicate<Query> filter, Executable step) {
-        interceptor.runBefore(
-                ClientInterceptor.matchMethod("executeRead")
-                        .and(invocation -> aliceGroupId.equals(invocation.getArgument(0))
-                                && invocation.<ReadRequest>getArgument(1).getQueriesList().stream()
-                                        .anyMatch(filter)),
-                step);
+    private Predicate<InvocationOnMock> matchRead(Predicate<Query> filter) {
+        return ClientInterceptor.matchMethod("executeRead")
+                .and(invocation -> aliceGroupId.equals(invocation.getArgument(0))
+                        && invocation.<ReadRequest>getArgument(1).getQueriesList().stream()
+                                .anyMatch(filter));
     }
 }

@@ -108,9 +108,9 @@ class InterruptedTransferTest extends ServerFixture {
     void moveKeepsNewFlagsIfTheTargetsLeaderRunsRelease06() throws IOException {
         interceptor.runBefore(matchCall(AccountCall::hasClaimMessages), () -> {
             alice.requireOk("STORE 1 +FLAGS (urgent)");
-            interceptor.interceptOnce(matchCall(AccountCall::hasCopyMessages), (arguments, request) -> {
+            interceptor.interceptOnce(matchCall(AccountCall::hasStoreFlags), (arguments, request) -> {
                 AccountCall.Builder call = ClientInterceptor.parseCall(arguments).toBuilder();
-                call.getCopyMessagesBuilder().clearDeadlineMillis();
+                call.getStoreFlagsBuilder().clearOverrides();
                 arguments[2] = call.build().toByteString();
                 return request.call();
             });
@@ -120,6 +120,24 @@ class InterruptedTransferTest extends ServerFixture {
 
         bob.requireOk("SELECT INBOX");
         assertThat(bob.requireOk("SEARCH KEYWORD urgent")).startsWith("* SEARCH 1\n");
+    }
+
+    @Test
+    void moveStoresDistinctNewFlagsWithOneCommit() throws IOException {
+        interceptor.runBefore(matchCall(AccountCall::hasClaimMessages), () -> {
+            alice.requireOk("STORE 1 +FLAGS (first \\Seen)");
+            alice.requireOk("STORE 2 +FLAGS (second)");
+            interceptor.runBefore(
+                    matchCall(AccountCall::hasStoreFlags),
+                    () -> interceptor.runBefore(matchCall(AccountCall::hasStoreFlags), () -> {}));
+        });
+
+        bob.requireOk("MOVE 1:2 INBOX");
+
+        assertThat(interceptor.hasIntercepted()).as("a second commit of flags").isFalse();
+        bob.requireOk("SELECT INBOX");
+        assertThat(bob.requireOk("SEARCH SEEN KEYWORD first")).startsWith("* SEARCH 1\n");
+        assertThat(bob.requireOk("SEARCH KEYWORD second")).startsWith("* SEARCH 2\n");
     }
 
     @Test

@@ -130,6 +130,39 @@ class SharedFolderTest extends ServerFixture {
         assertThat(alice.readStrings("LISTRIGHTS INBOX Alice@example.com")).endsWith("aeiklprstwx");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "r, EXAMINE %s",
+        "r, STATUS %s (MESSAGES)",
+        "i, MYRIGHTS %s",
+        "a, GETACL %s",
+        "a, SETACL %s anyone p",
+        "x, DELETE %s"
+    })
+    void rightAppliesWithoutTheLookupRight(String right, String command) throws IOException {
+        bob.requireOk("UNSELECT");
+        alice.requireOk("CREATE Hidden");
+        alice.requireOk("SETACL Hidden " + BOB + " " + right);
+
+        assertThat(bob.requireOk("LIST \"\" *")).doesNotContain("Hidden");
+        bob.requireOk(command.formatted("#user.alice.Hidden"));
+    }
+
+    @Test
+    void insertRightAloneAllowsAnAppendAndNoRead() throws IOException {
+        bob.requireOk("UNSELECT");
+        alice.requireOk("SETACL INBOX " + BOB + " i");
+
+        bob.appendMessage(SHARED, createMessage("f"));
+
+        assertThat(alice.requireOk("UID SEARCH ALL")).contains("SEARCH 2 4 5 6\n");
+        for (String command : List.of(
+                "SELECT %s",
+                "STATUS %s (MESSAGES SIZE)", "GETACL %s", "SETACL %s anyone r", "GETQUOTAROOT %s", "DELETE %s")) {
+            assertThat(bob.runImap(command.formatted(SHARED))).as(command).startsWith("t NO");
+        }
+    }
+
     @Test
     void metadataRequiresTheLookupRight() throws IOException {
         bob.requireOk("UNSELECT");

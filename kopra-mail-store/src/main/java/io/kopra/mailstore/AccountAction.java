@@ -12,7 +12,6 @@ import io.kopra.api.Key;
 import io.kopra.api.Limits;
 import io.kopra.api.Transaction;
 import io.kopra.api.proto.Query;
-import io.kopra.api.proto.QueryResult;
 import io.kopra.api.table.Selection;
 import io.kopra.mailstore.proto.AccountCall;
 import io.kopra.mailstore.proto.AccountResult;
@@ -184,7 +183,9 @@ final class AccountAction {
     private void storeFlags(FolderUpdate folder, StoreFlags store) {
         changeBatch(folder, call.getUidsList(), UidBlock::getPresent, change -> {
             if (!store.hasUnchangedSince() || change.getBefore().getModSeq() <= store.getUnchangedSince()) {
-                change.setAfter(folder.storeFlags(change.getBefore(), store));
+                change.setAfter(folder.storeFlags(
+                        change.getBefore(),
+                        store.getOverridesOrDefault(change.getBefore().getUid(), store)));
                 if (change.getAfter().getModSeq() != change.getBefore().getModSeq()) {
                     requireUnclaimed(folder, change.getBefore());
                 }
@@ -332,15 +333,7 @@ final class AccountAction {
 
     private void runFollowUpQueries() {
         for (Query query : call.getFollowUpQueriesList()) {
-            if (query.hasScan()) {
-                result.addFollowUpResults(transaction.scanPage(query.getScan()));
-            } else {
-                ByteString value = transaction.getValue(Key.fromBytes(query.getGet()));
-                result.addFollowUpResults(
-                        value == null
-                                ? QueryResult.newBuilder()
-                                : QueryResult.newBuilder().setValue(value));
-            }
+            result.addFollowUpResults(Tables.executeQuery(transaction, query));
         }
         if (result.build().getSerializedSize() > Limits.MAX_RESULT_BYTES) {
             result.clearFollowUpResults();

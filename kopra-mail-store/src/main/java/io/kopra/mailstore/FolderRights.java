@@ -31,10 +31,13 @@ public record FolderRights(String grantee) {
     /** Of the removal of a message that need not have {@code \Deleted}. */
     public static final String REMOVE_MESSAGES = WRITE_DELETED + EXPUNGE;
 
+    /** With any of these, RFC 4314 lets a user name the folder in a command. */
+    public static final String REVEALING_RIGHTS = LOOKUP + READ + INSERT + CREATE_FOLDER + DELETE_FOLDER + ADMINISTER;
+
     static final String WRITE_ALL_FLAGS = WRITE_SEEN + WRITE_DELETED + WRITE_FLAGS;
 
     public static String computeRequiredRights(StoreFlags store) {
-        return store.getMode() == StoreFlags.Mode.REPLACE
+        return store.getMode() == StoreFlags.Mode.REPLACE || store.getOverridesCount() > 0
                 ? WRITE_ALL_FLAGS
                 : store.getFlagsList().stream().map(FolderRights::getFlagRight).collect(Collectors.joining());
     }

@@ -1,8 +1,11 @@
 package io.kopra.mailstore;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.kopra.api.Key;
 import io.kopra.api.ReadTransaction;
+import io.kopra.api.proto.Query;
+import io.kopra.api.proto.QueryResult;
 import io.kopra.api.table.IndexDeclaration;
 import io.kopra.api.table.LocalIndex;
 import io.kopra.api.table.Table;
@@ -84,5 +87,16 @@ public final class Tables {
 
     private static <R extends Message> Table<R> declareTable(String name, R defaultRow, String... primaryKey) {
         return Table.createBuilder(name, defaultRow).setPrimaryKey(primaryKey).build();
+    }
+
+    /** {@code query} is a get or a scan. */
+    public static QueryResult executeQuery(ReadTransaction transaction, Query query) {
+        if (query.hasScan()) {
+            return transaction.scanPage(query.getScan());
+        }
+        ByteString value = transaction.getValue(Key.fromBytes(query.getGet()));
+        return value == null
+                ? QueryResult.getDefaultInstance()
+                : QueryResult.newBuilder().setValue(value).build();
     }
 }

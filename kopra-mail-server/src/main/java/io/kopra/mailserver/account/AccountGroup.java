@@ -19,6 +19,7 @@ import io.kopra.api.proto.Scan;
 import io.kopra.api.proto.WatchRequest;
 import io.kopra.client.CommitOutcome;
 import io.kopra.client.KopraClient;
+import io.kopra.client.ReadMode;
 import io.kopra.client.Watch;
 import io.kopra.mailstore.AccountProcedure;
 import io.kopra.mailstore.FolderRights;
@@ -73,6 +74,9 @@ public final class AccountGroup implements ReadTransaction {
 
     /** Of the command's first read or last procedure call. Null before those, and outside a command. */
     private @Nullable ReadVersion version;
+
+    /** Answers every read during {@link #runAtOnePosition}. */
+    private @Nullable ReadTransaction pinnedTransaction;
 
     private List<Query> followUpQueries = List.of();
     private boolean hasCommitted;
@@ -155,6 +159,21 @@ public final class AccountGroup implements ReadTransaction {
         }
     }
 
+    /** Runs {@code reads}, which must not commit, at one position. The command must have read the group. */
+    public <T> T runAtOnePosition(Supplier<T> reads) {
+        return client.runReadOnlyTransaction(
+                groupId, ReadMode.requireAtLeast(readPosition), storage.timeout(), transaction -> {
+                    advanceReadPosition(recordFailure(transaction::getPosition), transaction.getResetToken());
+                    expireCache();
+                    pinnedTransaction = transaction;
+                    try {
+                        return reads.get();
+                    } finally {
+                        pinnedTransaction = null;
+                    }
+                });
+    }
+
     /** The command's procedure calls also run {@code queries}, whose results are then cached. */
     public void setFollowUpQueries(List<Query> queries) {
         followUpQueries = queries;
@@ -164,10 +183,7 @@ public final class AccountGroup implements ReadTransaction {
     public void prefetchRows(List<Query> queries) {
         if (isInCommand && !queries.stream().allMatch(this::isCached)) {
             List<QueryResult> results = executeRead(queries);
-            if (readPosition > cachePosition) {
-                cache.clearResults();
-                cachePosition = readPosition;
-            }
+            expireCache();
             cache.addResults(queries, results);
         }
     }
@@ -355,6 +371,21 @@ public final class AccountGroup implements ReadTransaction {
         return exception;
     }
 
+    /** Drops the cached rows if a later position has been read. */
+    private void expireCache() {
+        if (readPosition > cachePosition) {
+            cache.clearResults();
+            cachePosition = readPosition;
+        }
+    }
+
+    private void advanceReadPosition(long position, long resetToken) {
+        if (resetToken != getResetToken() || position < readPosition) {
+            throw Refusal.FOLDER_CHANGED.createException("The group " + groupId + " was reset during the command");
+        }
+        readPosition = position;
+    }
+
     private void setVersion(ReadVersion newVersion) {
         version = newVersion;
         readPosition = newVersion.position();
@@ -381,14 +412,17 @@ public final class AccountGroup implements ReadTransaction {
         if (version == null) {
             return executeCurrentRead(queries);
         }
+        ReadTransaction transaction = pinnedTransaction;
+        if (transaction != null) {
+            return recordFailure(() -> queries.stream()
+                    .map(query -> Tables.executeQuery(transaction, query))
+                    .toList());
+        }
         ReadRequest.Builder request =
                 ReadRequest.newBuilder().setConsistency(Consistency.AT_LEAST).setPosition(readPosition);
         Response response = recordFailure(
                 () -> client.executeRead(groupId, request.addAllQueries(queries).build(), storage.timeout()));
-        if (response.getResetToken() != version.resetToken() || response.getPosition() < readPosition) {
-            throw Refusal.FOLDER_CHANGED.createException("The group " + groupId + " was reset during the command");
-        }
-        readPosition = response.getPosition();
+        advanceReadPosition(response.getPosition(), response.getResetToken());
         return response.getResultsList();
     }
 

@@ -20,12 +20,14 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -108,21 +110,24 @@ public record AccountTransfer(
         // The other half of the claim is for the deletion, and for the skew of the servers' clocks.
         CopyMessages.Builder copy =
                 CopyMessages.newBuilder().setDeadlineMillis(claim.getExpiryMillis() - CLAIM_DURATION.toMillis() / 2);
-        Map<List<String>, List<MessageChange>> outdatedCopiesByFlags = new HashMap<>();
+        Map<Long, StoreFlags> replacementsByUid = new HashMap<>();
         for (MessageChange change : batch) {
             StoredMessage current = claimedByUid.get(change.getBefore().getUid());
             if (current != null) {
                 claimed.add(change);
                 if (current.getModSeq() != change.getBefore().getModSeq()) {
-                    outdatedCopiesByFlags
-                            .computeIfAbsent(List.copyOf(current.getFlagsList()), _ -> new ArrayList<>())
-                            .add(change);
+                    replacementsByUid.put(
+                            change.getAfter().getUid(),
+                            StoreFlags.newBuilder()
+                                    .setMode(StoreFlags.Mode.REPLACE)
+                                    .addAllFlags(current.getFlagsList())
+                                    .build());
                 }
             }
         }
         List<UidInterval> uids = collectUids(claimed, MessageChange::getBefore);
         try {
-            outdatedCopiesByFlags.forEach((flags, copies) -> replaceFlags(staging, copies, flags));
+            replaceFlags(staging, replacementsByUid);
             publishCopies(staging, claimed, copy, published);
         } catch (KopraException exception) {
             if (!target.group().hasUnknownOutcome()) {
@@ -133,13 +138,31 @@ public record AccountTransfer(
         source.messages().expungeClaimedMessages(sourceFolder, uids, claimed.size(), claim);
     }
 
-    /** This is a separate commit, since a node of release 0.6.0 would ignore a new field of {@link CopyMessages}. */
-    private void replaceFlags(FolderReference staging, List<MessageChange> copies, List<String> flags) {
-        StoreFlags store = StoreFlags.newBuilder()
-                .setMode(StoreFlags.Mode.REPLACE)
-                .addAllFlags(flags)
-                .build();
-        target.messages().storeFlags(staging, collectUids(copies, MessageChange::getAfter), store, _ -> {});
+    /** Takes one commit. A node of release 0.6.0 changes nothing in that one, and then needs one for each distinct set of flags. */
+    private void replaceFlags(FolderReference staging, Map<Long, StoreFlags> replacementsByUid) {
+        if (replacementsByUid.isEmpty()) {
+            return;
+        }
+        Map<StoreFlags, List<Long>> outdatedUidsByReplacement = new HashMap<>();
+        StoreFlags store =
+                StoreFlags.newBuilder().putAllOverrides(replacementsByUid).build();
+        storeFlags(staging, replacementsByUid.keySet(), store, change -> {
+            StoredMessage copy = change.getAfter();
+            StoreFlags replacement = store.getOverridesOrThrow(copy.getUid());
+            if (!List.copyOf(replacement.getFlagsList()).equals(copy.getFlagsList())) {
+                outdatedUidsByReplacement
+                        .computeIfAbsent(replacement, _ -> new ArrayList<>())
+                        .add(copy.getUid());
+            }
+        });
+        outdatedUidsByReplacement.forEach((replacement, uids) -> storeFlags(staging, uids, replacement, _ -> {}));
+    }
+
+    private void storeFlags(
+            FolderReference staging, Collection<Long> uids, StoreFlags store, Consumer<MessageChange> consumer) {
+        target.messages()
+                .storeFlags(
+                        staging, UidIntervals.collectUids(uids.stream().mapToLong(Long::longValue)), store, consumer);
     }
 
     /** Moves the copies of {@code staged} to the target folder, and adds their changes to {@code published}. */

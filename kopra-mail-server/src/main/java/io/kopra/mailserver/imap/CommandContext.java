@@ -11,12 +11,14 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.james.imap.api.ImapConstants;
+import org.apache.james.imap.api.message.StatusDataItems;
 import org.apache.james.imap.api.message.request.ImapRequest;
 import org.apache.james.imap.api.message.response.ImapResponseMessage;
 import org.apache.james.imap.api.message.response.StatusResponse;
 import org.apache.james.imap.api.process.ImapProcessor;
 import org.apache.james.imap.main.DeniedAccessOnSharedMailboxException;
 import org.apache.james.imap.main.PathConverter;
+import org.apache.james.imap.message.request.StatusRequest;
 import org.apache.james.imap.processor.EnableProcessor;
 import org.apache.james.mailbox.SubscriptionManager;
 import org.apache.james.mailbox.model.MailboxPath;
@@ -61,6 +63,19 @@ record CommandContext(
 
     boolean isCondstoreEnabled() {
         return EnableProcessor.getEnabledCapabilities(session).contains(ImapConstants.SUPPORTS_CONDSTORE);
+    }
+
+    /** Items that need a scan of the messages are read at the same position as the folder's counts. */
+    StatusResponse runStatus(StatusRequest request) {
+        StatusDataItems items = request.getStatusDataItems();
+        if (items.isSize() || items.isDeleted() || items.isDeletedStorage()) {
+            MailboxPath path = parsePath(request.getMailboxName());
+            MailAccount account = accounts.getAccount(Conversions.encodeOwner(path.getUser()));
+            if (account.folders().findFolder(Conversions.encodePath(path)) != null) {
+                return account.group().runAtOnePosition(() -> runJamesProcessor(request));
+            }
+        }
+        return runJamesProcessor(request);
     }
 
     StatusResponse runJamesProcessor(ImapRequest request) {

@@ -191,7 +191,10 @@ final class CommandExecutor {
                                 ? Optional.empty()
                                 : Optional.of(response));
             }
-            case StatusRequest status -> runAfterPrefetch(request, predictFolderQueries(status.getMailboxName()));
+            case StatusRequest status -> {
+                prefetchRows(predictFolderQueries(status.getMailboxName()));
+                yield context.runStatus(status);
+            }
             case GetQuotaRootRequest quota -> runAfterPrefetch(request, predictFolderQueries(quota.getMailboxName()));
             case RenameRequest rename -> new FolderCommands(context).renameFolder(rename, selected);
             case DeleteRequest delete

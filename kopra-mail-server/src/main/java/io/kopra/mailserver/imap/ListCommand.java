@@ -93,7 +93,7 @@ final class ListCommand {
                 var _ = context.runJamesProcessor(new MyRightsRequest(request.tag(), new MailboxName(name)));
             }
             if (!request.statusItems().isEmpty() && folder.isReadable) {
-                var _ = context.runJamesProcessor(
+                var _ = context.runStatus(
                         new StatusRequest(name, new StatusDataItems(request.statusItems()), request.tag()));
             }
         }

@@ -9,12 +9,27 @@ import org.apache.james.imap.api.message.IdRange;
 import org.apache.james.imap.api.message.request.SearchResultOption;
 import org.apache.james.imap.api.message.response.ImapResponseMessage;
 import org.apache.james.imap.message.response.ESearchResponse;
+import org.apache.james.imap.message.response.SearchResponse;
 import org.apache.james.mailbox.ModSeq;
 import org.apache.james.mailbox.exception.MessageRangeException;
 
 /** RFC 4731 and RFC 9394 report the highest MODSEQ of the returned messages, where James takes that of all matches. */
 record SearchModSeqs(SelectedFolder selected) {
+    /** The MODSEQ can be of a later position than the matches, so the command then reports the changes up to it. */
     ImapResponseMessage correctResponse(ImapResponseMessage response) {
+        ImapResponseMessage corrected = replaceModSeq(response);
+        ModSeq modSeq = switch (corrected) {
+            case SearchResponse result -> result.getHighestModSeq();
+            case ESearchResponse result -> result.getHighestModSeq();
+            default -> null;
+        };
+        if (modSeq != null) {
+            selected.noteSentModSeq(modSeq.asLong());
+        }
+        return corrected;
+    }
+
+    private ImapResponseMessage replaceModSeq(ImapResponseMessage response) {
         if (!(response instanceof ESearchResponse result)
                 || result.getHighestModSeq() == null
                 || result.getCount() == 0

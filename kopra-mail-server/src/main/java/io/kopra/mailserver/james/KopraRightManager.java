@@ -1,6 +1,8 @@
 package io.kopra.mailserver.james;
 
+import com.google.common.base.CharMatcher;
 import io.kopra.mailstore.Acls;
+import io.kopra.mailstore.FolderRights;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.james.core.Username;
@@ -8,6 +10,7 @@ import org.apache.james.events.EventBus;
 import org.apache.james.mailbox.MailboxSession;
 import org.apache.james.mailbox.acl.UnionMailboxACLResolver;
 import org.apache.james.mailbox.exception.UnsupportedRightException;
+import org.apache.james.mailbox.model.Mailbox;
 import org.apache.james.mailbox.model.MailboxACL;
 import org.apache.james.mailbox.model.MailboxPath;
 import org.apache.james.mailbox.store.StoreRightManager;
@@ -17,6 +20,23 @@ import reactor.core.publisher.Mono;
 final class KopraRightManager extends StoreRightManager {
     KopraRightManager(KopraMapperFactory mappers, EventBus eventBus) {
         super(mappers, new Resolver(), eventBus);
+    }
+
+    @Override
+    public boolean hasRight(Mailbox mailbox, MailboxACL.Right right, MailboxSession session) {
+        return satisfiesCheck(myRights(mailbox, session), right);
+    }
+
+    @Override
+    public Mono<Boolean> hasRightReactive(MailboxPath path, MailboxACL.Right right, MailboxSession session) {
+        return myRightsReactive(path, session).map(rights -> satisfiesCheck(rights, right));
+    }
+
+    /** James checks {@code l} before every command on a folder. RFC 4314 requires it only for LIST, which James does not run. */
+    private static boolean satisfiesCheck(MailboxACL.Rfc4314Rights rights, MailboxACL.Right right) {
+        return right == MailboxACL.Right.Lookup
+                ? CharMatcher.anyOf(FolderRights.REVEALING_RIGHTS).matchesAnyOf(rights.serialize())
+                : rights.contains(right);
     }
 
     /** James calls this only to copy a parent's ACL to a new folder, which the folder's own commit has done. */

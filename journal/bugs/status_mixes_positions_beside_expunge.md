@@ -1,0 +1,13 @@
+# status_mixes_positions_beside_expunge
+
+**Found by** an independent model testing the mail server.
+
+**How it showed.** On real processes beside APPEND and EXPUNGE, STATUS returned `MESSAGES 1` with `SIZE 0`.
+
+**Cause.** The counts come from the folder's row, and `SIZE`, `DELETED` and `DELETED-STORAGE` from a later scan. The fix of `select_reports_used_uidnext` excluded new messages from that scan, but not expunges or new flags.
+
+**Fix.** A STATUS with one of those items, also inside LIST, runs in a read-only transaction, which pins one position.
+
+**Cost.** Two more requests for each such folder, which create and release the pin. The command gets `NO` if the replica that holds the pin fails.
+
+**Test.** `ConcurrentReadTest.statusSumsOnlyTheMessagesThatItCounts`.

@@ -235,6 +235,42 @@ class FailingSeedScenarioTest {
         }
     }
 
+    /** Seed 101001836. The replaced voter votes in no shard, so it is no peer of the old disk. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oldDiskIsRebuiltOnlyIfTheReplacedVoterOfABackfillAnswers(boolean isReplacedVoterRunning) {
+        LossScript losses = LossScript.startCluster(1, List.of(1, 1, 1));
+        ScriptedCluster script = losses.script();
+        MoveScript moves = new MoveScript(script);
+        for (String groupId : ScriptedCluster.listGroupIds(8)) {
+            new ForkedCluster(script).commitPlacement(groupId, A, List.of(A, C));
+        }
+        script.runFor(LEASE_NANOS);
+        Machine replaced = script.getMachine(C);
+        Runnable deliverRows = moves.dropRowRequests();
+        moves.skipLearner(0);
+        Machine successor = moves.replaceNode(C);
+        script.runUntil(() -> moves.getShard().getBackfillsCount() > 0);
+        script.runFor(LEASE_NANOS);
+        Runnable restoreDisk = losses.backUpDisks(List.of(script.getMachine(A)));
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS);
+
+        restoreDisk.run();
+        script.getMachine(B).cutPower().run();
+        successor.cutPower().run();
+        Runnable startReplacedVoter = replaced.cutPower();
+        deliverRows.run();
+
+        if (isReplacedVoterRunning) {
+            startReplacedVoter.run();
+            moves.auditCluster();
+        } else {
+            script.runFor(10 * LEASE_NANOS);
+            assertThat(script.getMachine(A).getStatus().getWaitingReason()).contains("keeps its old data");
+        }
+    }
+
     /** Seed 52012986. */
     @Test
     void mapChangeThatAForcedNodeHasVotedForSurvivesTheReturnOfTheSkippedNode() {

@@ -576,7 +576,7 @@ public final class StartupCheck {
         if (!isQuerying) {
             return;
         }
-        for (Member peer : listPeers()) {
+        for (Member peer : listQueriedMembers()) {
             if (hasOtherAddress()) {
                 requestShardMap(peer.getAddress());
                 continue;
@@ -678,6 +678,21 @@ public final class StartupCheck {
         return shardMap.getMembersList().stream()
                 .filter(member -> peerIds.contains(member.getMemberId()))
                 .toList();
+    }
+
+    /** A node with a proven loss also queries the row holders that {@link #removeCoveredBackfills} counts. They may be no peers. */
+    private List<Member> listQueriedMembers() {
+        List<Member> peers = listPeers();
+        return shardMap.getMembersList().stream()
+                .filter(member -> peers.contains(member) || (provenLoss != null && isRowHolder(member.getMemberId())))
+                .toList();
+    }
+
+    private boolean isRowHolder(int memberId) {
+        return memberId != getMemberId()
+                && storedShards.stream()
+                        .flatMap(shard -> shard.getBackfillsList().stream())
+                        .anyMatch(backfill -> backfill.getRowHolderId() == memberId);
     }
 
     private List<Integer> listSilentPeerIds() {

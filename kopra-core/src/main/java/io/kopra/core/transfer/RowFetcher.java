@@ -180,7 +180,10 @@ public final class RowFetcher {
         if (transfer.hasStoredRange() && canChangeRows(replica)) {
             replicaLog.logRecord(replica, GroupRecord.newBuilder().setDropsRows(true));
         }
-        retention.logProgress(replica, 0, stablePosition);
+        // The sources may have lost stablePosition, so a learner without rows keeps its entries, as after a restart.
+        if (replica.hasRows() || topology.findVotersIfVoting(replica.getShard()) != null) {
+            retention.logProgress(replica, 0, stablePosition);
+        }
     }
 
     /** The delay lets the groups of a shard share a stream. */

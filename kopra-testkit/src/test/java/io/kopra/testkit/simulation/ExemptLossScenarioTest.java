@@ -80,6 +80,35 @@ class ExemptLossScenarioTest {
         losses.repairAndAuditCluster();
     }
 
+    /** Seed 101001048. The restored voters have the rows of an earlier generation, so they refuse the learner's row requests. */
+    @Test
+    void learnerWithoutRowsSavesTheEntriesThatAllVotersHaveLost() {
+        LossScript losses = LossScript.startCluster(2, 2, 2);
+        ScriptedCluster script = losses.script();
+        MoveScript moves = new MoveScript(script);
+        String groupId = losses.findGroupId(false);
+        List<Machine> voters = losses.listVoters(groupId);
+        new ForkedCluster(script).commitPlacement(groupId, A, List.of(A, C));
+        script.runFor(LEASE_NANOS);
+        Runnable startCutover = moves.holdCutovers();
+        Runnable deliverRows = moves.dropRowRequests();
+        moves.commitChange(MembershipChange.newBuilder().setDrain(voters.get(C).getName()));
+        script.runFor(3 * LEASE_NANOS);
+        Runnable restoreVoters = losses.backUpDisks(voters);
+        losses.rebootMachines(voters);
+        for (int index = 0; index < 3; index++) {
+            script.commitWrites(A, List.of(groupId), 1);
+            script.runFor(LEASE_NANOS / 2);
+        }
+
+        restoreVoters.run();
+        deliverRows.run();
+        script.runFor(10 * LEASE_NANOS);
+        startCutover.run();
+
+        losses.repairAndAuditCluster();
+    }
+
     /** The witness C is being rebuilt, and has seen both full sites restart after their copies were taken. */
     @Test
     void restoredVotersKeepTheirRowsAlthoughOnlyAJoinerProvesTheirRollback() {

@@ -17,6 +17,7 @@ import io.kopra.api.proto.ListedGroup;
 import io.kopra.api.proto.ProcedureVersion;
 import io.kopra.api.proto.RestoreChunk;
 import io.kopra.api.proto.RestoreGroups;
+import io.kopra.api.proto.Row;
 import io.kopra.api.proto.Shard;
 import io.kopra.api.proto.ShardMap;
 import io.kopra.backup.RestoredIndexes.GroupIndexes;
@@ -96,10 +97,10 @@ public record BackupRestorer(
         checkArgument(
                 isCut || otherGroups != OtherGroups.DELETE,
                 "--other-groups delete needs a backup that is a cut of the whole cluster");
+        RestoredIndexes indexes = new RestoredIndexes(control, client, progressPrinter);
         if (!isCut && !isOtherCluster()) {
             // The backup's queues are of no single moment, and the cluster still has its own.
             BackupVerifier.verifyBackup(backup, runner, progressPrinter);
-            RestoredIndexes indexes = new RestoredIndexes(control, client, progressPrinter);
             Map<String, GroupIndexes> replacedIndexes = backup.listPartitions().stream()
                     .flatMap(partition -> backup.readIndex(partition.index()).getGroupsList().stream())
                     .map(GroupEntry::getGroupId)
@@ -114,7 +115,11 @@ public record BackupRestorer(
         if (previous.getRestoreRunId() == restoreId && !previous.getIsRestoring()) {
             progressPrinter.accept("This run has already finished");
             return new ClusterResult(
-                    backup.getManifest().getGroupCount(), isOtherCluster(), 0, 0, rebuildKeptGroups(otherGroups));
+                    backup.getManifest().getGroupCount(),
+                    isOtherCluster(),
+                    0,
+                    0,
+                    rebuildIndexes(indexes, otherGroups, isCut));
         }
         OtherGroups policy = isCut ? otherGroups : OtherGroups.KEEP;
         MessagesInFlight messages = new MessagesInFlight(backup, runner, progressPrinter);
@@ -133,6 +138,10 @@ public record BackupRestorer(
         if (policy == OtherGroups.CHECK) {
             repeatCheck(restoreId, messages, wasRestoring);
         }
+        // Deliveries have stopped, so no group registers between this read and the restore of the registrations'
+        // groups.
+        Map<String, List<Row>> keptRegistrations =
+                otherGroups == OtherGroups.KEEP ? indexes.readRegistrations(this::isOtherGroup) : Map.of();
         RestoreGroups sharedSettings = settings.build();
         AtomicLong deletedCount = new AtomicLong();
         repeatUntilNoLoss(() -> {
@@ -147,21 +156,28 @@ public record BackupRestorer(
         }
         control.submitChange(BackupChange.Kind.FINISH_RESTORE, restoreId);
         RestoredJars.addJarsToIndex(backup.getManifest(), client, control.getTimeout());
+        keptRegistrations.forEach(indexes::keepRegistrations);
         return new ClusterResult(
                 backup.getManifest().getGroupCount(),
                 isOtherCluster(),
                 messages.getUnappliedCount(),
                 deletedCount.get(),
-                rebuildKeptGroups(otherGroups));
+                rebuildIndexes(indexes, otherGroups, isCut));
     }
 
-    /** The restored index groups lack the entries of the groups that the backup lacks. Only {@code KEEP} allows such senders. */
-    private List<String> rebuildKeptGroups(OtherGroups otherGroups) {
-        return otherGroups == OtherGroups.KEEP
-                ? new RestoredIndexes(control, client, progressPrinter)
-                        .rebuildIndexes(
-                                groupId -> BackedUpGroups.findWrittenGroup(backup, groupId) == null, (_, _) -> true)
+    /**
+     * The restored index groups lack the entries of the groups that the backup lacks. Only {@code KEEP} allows such senders. A
+     * backup that is not a cut may lack the index groups of its own groups.
+     */
+    private List<String> rebuildIndexes(RestoredIndexes indexes, OtherGroups otherGroups, boolean isCut) {
+        boolean keepsOtherGroups = otherGroups == OtherGroups.KEEP;
+        return keepsOtherGroups || !isCut
+                ? indexes.rebuildIndexes(groupId -> isOtherGroup(groupId) ? keepsOtherGroups : !isCut, (_, _) -> true)
                 : List.of();
+    }
+
+    private boolean isOtherGroup(String groupId) {
+        return BackedUpGroups.findWrittenGroup(backup, groupId) == null;
     }
 
     /** Jars that do not load become active too: messages then wait, whereas other procedures would make them dead letters. */
@@ -346,8 +362,7 @@ public record BackupRestorer(
                         groups,
                         MAX_CONCURRENT_READS,
                         receiver -> groupClient.visitSenders(receiver.getGroupId(), senderId -> {
-                            if (!messages.isAbsentReceiver(senderId)
-                                    && BackedUpGroups.findWrittenGroup(backup, senderId) == null) {
+                            if (!messages.isAbsentReceiver(senderId) && isOtherGroup(senderId)) {
                                 throw createOtherGroupsRefusal(senderId);
                             }
                         })));
@@ -366,7 +381,7 @@ public record BackupRestorer(
                 stepName,
                 groups -> visitor.accept(groups.stream()
                         .filter(group -> !group.getGroupId().startsWith(Shards.JAR_GROUP_PREFIX))
-                        .filter(group -> BackedUpGroups.findWrittenGroup(backup, group.getGroupId()) == null)
+                        .filter(group -> isOtherGroup(group.getGroupId()))
                         .toList()));
     }
 

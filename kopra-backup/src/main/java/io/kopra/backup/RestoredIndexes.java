@@ -1,6 +1,10 @@
 package io.kopra.backup;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.kopra.api.Key;
@@ -27,12 +31,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Queues the entries that global indexes may lack because a group with rows, or one with entries, has been set back. */
 public record RestoredIndexes(ClusterControl control, KopraClient client, Consumer<String> progressPrinter) {
@@ -44,6 +50,7 @@ public record RestoredIndexes(ClusterControl control, KopraClient client, Consum
     private static final int MAX_CONCURRENT_GROUPS_PER_PARTITION = 4;
     private static final int ROWS_PER_COMMIT = 1_000;
     private static final int ROWS_PER_SEEK = 16;
+    private static final int MAX_SEEKS = 16;
 
     /** {@code indexes} are those of the group's own rows. {@code entryIndexNames} are those of which it has entries. */
     record GroupIndexes(List<StoredGlobalIndex> indexes, Set<String> entryIndexNames, List<Row> registrations) {}
@@ -110,12 +117,55 @@ public record RestoredIndexes(ClusterControl control, KopraClient client, Consum
      */
     public List<String> rebuildIndexes(
             Predicate<String> groupFilter, BiPredicate<String, StoredGlobalIndex> indexFilter) {
+        Set<String> skippedNames = new ConcurrentSkipListSet<>();
+        visitIndexes("Rebuilding global indexes", groupFilter, (groupId, index) -> {
+            if (indexFilter.test(groupId, index)
+                    && !runBuild(() -> {
+                        // This precedes the check, since the build job skips a group whose index is marked as finished.
+                        client.runTransaction(groupId, getTimeout(), index::restartBuild)
+                                .requireCommitted();
+                        return isRegistered(groupId, index) && finishBuild(groupId, index);
+                    })) {
+                skippedNames.add(index.getName());
+            }
+        });
+        return List.copyOf(skippedNames);
+    }
+
+    /**
+     * Returns the registrations of the selected groups, by the id of the group that stores them. After a failure the result is
+     * partial, and {@link #rebuildIndexes} reports the indexes of the lost registrations.
+     */
+    Map<String, List<Row>> readRegistrations(Predicate<String> groupFilter) {
+        ListMultimap<String, Row> registrations = Multimaps.synchronizedListMultimap(ArrayListMultimap.create());
+        try {
+            visitIndexes("Reading index registrations", groupFilter, (groupId, index) -> {
+                var _ = runBuild(() -> {
+                    IndexRegistration registration = index.getRegistration(groupId);
+                    ByteString value = readRegistration(registration);
+                    return value != null
+                            && registrations.put(
+                                    registration.groupId(),
+                                    Row.newBuilder()
+                                            .setKey(registration.key().bytes())
+                                            .setValue(value)
+                                            .build());
+                });
+            });
+        } catch (KopraException exception) {
+            progressPrinter.accept("Warning: could not read all index registrations: " + exception.getMessage());
+        }
+        return Multimaps.asMap(ImmutableListMultimap.copyOf(registrations));
+    }
+
+    /** Calls {@code visitor} concurrently, for each global index of each selected group. */
+    private void visitIndexes(
+            String stepName, Predicate<String> groupFilter, BiConsumer<String, StoredGlobalIndex> visitor) {
         PartitionLister lister = new PartitionLister(control);
         int shardCount = control.getShardMap().getShardsCount();
         List<Partition> partitions = Partition.listPartitions(
                 shardCount, lister.chooseShardsPerPartition(ListGroupsRequest.getDefaultInstance()));
-        ProgressBar progress = new ProgressBar(progressPrinter, "Rebuilding global indexes", shardCount, "shards");
-        Set<String> skippedNames = new ConcurrentSkipListSet<>();
+        ProgressBar progress = new ProgressBar(progressPrinter, stepName, shardCount, "shards");
         ConcurrentTasks.runForEach(partitions, MAX_CONCURRENT_PARTITIONS, partition -> {
             List<String> groupIds = lister.listExistingGroupIds(
                     partition,
@@ -124,38 +174,31 @@ public record RestoredIndexes(ClusterControl control, KopraClient client, Consum
             ConcurrentTasks.runForEach(groupIds, MAX_CONCURRENT_GROUPS_PER_PARTITION, groupId -> {
                 for (StoredGlobalIndex index : client.runReadOnlyTransaction(
                         groupId, ReadMode.CURRENT, getTimeout(), StoredGlobalIndex::listIndexes)) {
-                    if (indexFilter.test(groupId, index)
-                            && !runBuild(() -> {
-                                // This precedes the check, since the build job skips a group whose index is marked as
-                                // finished.
-                                client.runTransaction(groupId, getTimeout(), index::restartBuild)
-                                        .requireCommitted();
-                                return isRegistered(groupId, index) && finishBuild(groupId, index);
-                            })) {
-                        skippedNames.add(index.getName());
-                    }
+                    visitor.accept(groupId, index);
                 }
             });
             progress.addCompleted(partition.endShard() - partition.firstShard());
         });
         progress.finishStep();
-        return List.copyOf(skippedNames);
     }
 
-    /** Scans the keys that start with an ASCII text. After each page, it skips the other keys with the last one's first element. */
-    private static Set<String> listEntryIndexNames(ReadTransaction transaction) {
+    /**
+     * Scans the keys that start with an ASCII text. After each page, it skips the other keys with the last one's first element. An
+     * index group has one first element for each index, so {@code MAX_SEEKS} only ends the scan of an application's own keys.
+     */
+    static Set<String> listEntryIndexNames(ReadTransaction transaction) {
         Set<String> names = new TreeSet<>();
         ByteString start = Key.fromElements("").bytes();
         ByteString end = Key.fromElements("\u007f").bytes();
-        while (true) {
+        for (int seekCount = 0; seekCount < MAX_SEEKS; seekCount++) {
             List<Row> rows = transaction.scanRows(KeyRanges.createRange(start, end), ROWS_PER_SEEK);
-            if (rows.isEmpty()) {
-                return names;
-            }
             rows.stream()
                     .map(row -> Key.fromBytes(row.getKey()))
                     .filter(StoredGlobalIndex::isEntryKey)
                     .forEach(key -> names.add(key.getString(0)));
+            if (rows.size() < ROWS_PER_SEEK) {
+                break;
+            }
             Key lastKey = Key.fromBytes(rows.getLast().getKey());
             start = lastKey.findElements()
                     .map(elements -> Key.fromElements(elements.getFirst())
@@ -163,10 +206,11 @@ public record RestoredIndexes(ClusterControl control, KopraClient client, Consum
                             .getEnd())
                     .orElseGet(() -> KeyRanges.computeSuccessor(lastKey.bytes()));
         }
+        return names;
     }
 
     /** A registered group does not register again until its own reset, so a restore must not undo its registration. */
-    private void keepRegistrations(String groupId, List<Row> registrations) {
+    void keepRegistrations(String groupId, List<Row> registrations) {
         if (registrations.isEmpty() || !isExisting(groupId)) {
             return;
         }
@@ -203,10 +247,12 @@ public record RestoredIndexes(ClusterControl control, KopraClient client, Consum
     }
 
     private boolean isRegistered(String groupId, StoredGlobalIndex index) {
-        IndexRegistration registration = index.getRegistration(groupId);
+        return readRegistration(index.getRegistration(groupId)) != null;
+    }
+
+    private @Nullable ByteString readRegistration(IndexRegistration registration) {
         return client.getValue(registration.groupId(), registration.key(), ReadMode.CURRENT, getTimeout())
-                        .value()
-                != null;
+                .value();
     }
 
     /** Returns true, for use in a condition. */

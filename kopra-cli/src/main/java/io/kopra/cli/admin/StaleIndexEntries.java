@@ -27,7 +27,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
-/** Deletes the entries of global indexes that the deletion or the restore of a registered group has left without a row. */
+/** Deletes the entries of global indexes that a registered group's deletion, or a reset of it or of an index group, has left without a row. */
 public record StaleIndexEntries(GroupLister lister, KopraClient client, Duration timeout) {
     private static final int MAX_CONCURRENT_READS = 64;
     private static final int GROUPS_PER_BATCH = 1_000;
@@ -108,16 +108,20 @@ public record StaleIndexEntries(GroupLister lister, KopraClient client, Duration
     }
 
     private LoadingCache<String, Staleness> createCache(RegisteredIndex index, String indexGroupId) {
+        // A reset of the index group can return the entries of rows that were deleted since.
+        boolean isIndexGroupReset =
+                readValue(indexGroupId, index.getSchemaKey()).resetToken() != 0;
         return CacheBuilder.newBuilder()
                 .maximumSize(MAX_CACHED_GROUPS)
-                .build(CacheLoader.from(groupId -> readStaleness(index, indexGroupId, groupId)));
+                .build(CacheLoader.from(groupId -> readStaleness(index, indexGroupId, isIndexGroupReset, groupId)));
     }
 
     /**
      * A tenant can forge an entry that names any group. The result depends on that group's rows only if its schema names the
      * tenant's index group, so the deletion reveals nothing about other tenants.
      */
-    private Staleness readStaleness(RegisteredIndex index, String indexGroupId, String groupId) {
+    private Staleness readStaleness(
+            RegisteredIndex index, String indexGroupId, boolean isIndexGroupReset, String groupId) {
         try {
             IndexRegistration registration = index.getRegistration(groupId);
             if (readValue(registration.groupId(), registration.key()).value() == null) {
@@ -127,7 +131,8 @@ public record StaleIndexEntries(GroupLister lister, KopraClient client, Duration
             return switch (index.matchSchema(schema.value(), indexGroupId)) {
                 case ABSENT -> Staleness.ALL;
                 case OTHER_DEFINITION -> Staleness.NONE;
-                case SAME_DEFINITION -> schema.resetToken() == 0 ? Staleness.NONE : Staleness.DEPENDS_ON_ROW;
+                case SAME_DEFINITION ->
+                    isIndexGroupReset || schema.resetToken() != 0 ? Staleness.DEPENDS_ON_ROW : Staleness.NONE;
             };
         } catch (KopraException exception) {
             if (exception.getCode() == ErrorCode.INVALID_REQUEST || exception.getCode() == ErrorCode.LIMIT_EXCEEDED) {

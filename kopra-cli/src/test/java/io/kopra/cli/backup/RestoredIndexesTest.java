@@ -130,8 +130,7 @@ class RestoredIndexesTest {
     }
 
     @Test
-    void clusterRestoreNamesTheIndexOfAKeptGroupAndItsBuildRepairsIt(@TempDir Path repository)
-            throws InterruptedException {
+    void clusterRestoreRebuildsTheIndexOfAKeptGroup(@TempDir Path repository) throws InterruptedException {
         Table<Member> table = createTableBuilder()
                 .addIndex(IndexDeclaration.declareGlobal("address", "index/", 1, "address"))
                 .build();
@@ -141,11 +140,43 @@ class RestoredIndexesTest {
 
         assertThat(cluster.runBackupCommand(0, "restore", "--repository=" + repository, "--all", "--other-groups=keep")
                         .getAsJsonArray("unbuilt_indexes"))
-                .hasSize(1);
-        client.runTransaction(GROUP_ID, TIMEOUT, table::buildIndexes).requireCommitted();
+                .isEmpty();
         waitForDeliveries();
 
         assertThat(listMatchingGroups(table, "first")).containsExactly(GROUP_ID, "user/earlier");
+    }
+
+    @Test
+    void fileRestoreInAnotherClusterNamesTheIndexAndItsBuildRepairsIt(@TempDir Path directory) throws Exception {
+        putMembers(1, "first");
+        cluster.runBackupCommand(0, "create", file, "--group=" + GROUP_ID);
+        cluster.close();
+        cluster = new TestCluster(directory, "other");
+        client = cluster.getClient();
+
+        assertThat(restoreBackup("--all")).containsExactly("member:address");
+        client.runTransaction(GROUP_ID, TIMEOUT, MEMBERS::buildIndexes).requireCommitted();
+        waitForDeliveries();
+
+        assertThat(listMatchingGroups("first")).containsExactly(GROUP_ID);
+    }
+
+    @Test
+    void erasureDeletesTheEntriesThatTheRestoreOfAnIndexGroupHasReturned() throws InterruptedException {
+        putMembers(2, "first");
+        String indexGroupId = MEMBERS.getGlobalIndex("address").computeGroupId(Selection.matchPrefix("first"));
+        cluster.runBackupCommand(0, "create", file, "--group=" + indexGroupId);
+        client.runTransaction(GROUP_ID, TIMEOUT, transaction -> MEMBERS.deleteRow(transaction, 1L))
+                .requireCommitted();
+        waitForDeliveries();
+        assertThat(restoreBackup("--group=" + indexGroupId)).isEmpty();
+        assertThat(listEntryKeys("first")).hasSize(2);
+
+        try (AdminClient admin = cluster.openAdminClient()) {
+            new StaleIndexEntries(GroupLister.createLister(admin, TIMEOUT), client, TIMEOUT).deleteEntries();
+        }
+
+        assertThat(listEntryKeys("first")).containsExactly(Key.fromElements("member:address", "first", GROUP_ID, 0L));
     }
 
     @Test

@@ -95,10 +95,10 @@ The mark also lets a plain build job repair an unregistered group, which needed 
 
 **Still open.**
 - `node recover` returns before the shards serve if it has no `--wait`, or the lost nodes start later. It then only prints a line, and the query found 0 of 2,000 rows. `force-start`, `select-map` and `declare-rollback` rebuild nothing.
-- A recovery or `--other-groups keep` can lose a registration. The command then names the index. The recovery above did so with the default placement: 0 rows, and 2,000 after `buildIndexes`.
+- A recovery, or a resumed restore with `--other-groups keep`, can lose a registration. The command then names the index, unless a recovery has lost only registrations (by reading). The recovery above did so with the default placement: 0 rows, and 2,000 after `buildIndexes`.
 - A deleted group has no replaced schema, and a resumed restore has not seen it. Neither has a resumed restore seen the replaced entries, which matters if the backup has none in that group.
 
-**Cost.** One read of every group after such a restore or recovery, and all entries of an affected index are written again. The restore of a group whose id ends in a digit reads a page for each first key element, twice.
+**Cost.** One read of every group after such a restore or recovery, and all entries of an affected index are written again. The restore of a group whose id ends in a digit reads [at most 16 small pages](restore_scans_group_in_small_pages.md), twice.
 
 **Test.** `RestoredIndexesTest`. `KnownBackupBugsTest` has the deleted group.
 

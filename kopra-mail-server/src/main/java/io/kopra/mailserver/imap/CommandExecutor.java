@@ -22,10 +22,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.james.core.Username;
+import org.apache.james.imap.api.ImapConstants;
 import org.apache.james.imap.api.ImapSessionState;
 import org.apache.james.imap.api.display.HumanReadableText;
+import org.apache.james.imap.api.message.Capability;
 import org.apache.james.imap.api.message.request.ImapRequest;
 import org.apache.james.imap.api.message.response.StatusResponse;
 import org.apache.james.imap.main.DeniedAccessOnSharedMailboxException;
@@ -35,6 +38,7 @@ import org.apache.james.imap.message.request.AppendRequest;
 import org.apache.james.imap.message.request.CloseRequest;
 import org.apache.james.imap.message.request.CreateRequest;
 import org.apache.james.imap.message.request.DeleteRequest;
+import org.apache.james.imap.message.request.EnableRequest;
 import org.apache.james.imap.message.request.ExamineRequest;
 import org.apache.james.imap.message.request.ExpungeRequest;
 import org.apache.james.imap.message.request.GetMetadataRequest;
@@ -51,7 +55,9 @@ import org.apache.james.imap.message.request.StoreRequest;
 import org.apache.james.imap.message.request.SubscribeRequest;
 import org.apache.james.imap.message.request.UnselectRequest;
 import org.apache.james.imap.message.request.UnsubscribeRequest;
+import org.apache.james.imap.message.response.EnableResponse;
 import org.apache.james.imap.message.response.MetadataResponse;
+import org.apache.james.imap.processor.EnableProcessor;
 import org.apache.james.imap.processor.base.SelectedMailboxImpl;
 import org.apache.james.mailbox.exception.MessageRangeException;
 import org.apache.james.mailbox.model.MailboxACL;
@@ -175,6 +181,7 @@ final class CommandExecutor {
     private StatusResponse runAccountCommand(ImapRequest request) throws IOException {
         return switch (request) {
             case AbstractMailboxSelectionRequest select -> selectFolder(select);
+            case EnableRequest enable -> enableCapabilities(enable);
             case IdleRequest _ -> new IdleCommand(context).runUntilDone(request, selected);
             case AppendRequest append
             when context.findOwnPath(append.getMailboxName()) != null -> runSpeculatively(request);
@@ -212,6 +219,20 @@ final class CommandExecutor {
                 Responses.STATUS.taggedBad(request.getTag(), null, HumanReadableText.UNKNOWN_COMMAND);
             default -> runAfterPrefetch(request, List.of());
         };
+    }
+
+    /** James would run the processors of every connection. CONDSTORE is the only capability that a client can enable. */
+    private StatusResponse enableCapabilities(EnableRequest request) {
+        prefetchRows(List.of());
+        Set<Capability> enabled = request.getCapabilities().contains(ImapConstants.SUPPORTS_CONDSTORE)
+                ? Set.of(ImapConstants.SUPPORTS_CONDSTORE)
+                : Set.of();
+        if (selected != null && !enabled.isEmpty()) {
+            selected.enableCondstore();
+        }
+        EnableProcessor.getEnabledCapabilities(session).addAll(enabled);
+        context.writer().respond(new EnableResponse(enabled));
+        return Responses.createOk(request, null);
     }
 
     /** RFC 5464 requires this right besides {@code r}, which James checks. */

@@ -13,9 +13,11 @@ import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.logging.Logger;
 import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.james.imap.api.ImapConfiguration;
 import org.apache.james.imap.api.ImapMessage;
 import org.apache.james.imap.api.ImapSessionState;
@@ -25,6 +27,7 @@ import org.apache.james.imap.api.message.response.StatusResponse;
 import org.apache.james.imap.api.process.ImapLineHandler;
 import org.apache.james.imap.api.process.ImapProcessor;
 import org.apache.james.imap.decode.ImapDecoder;
+import org.apache.james.imap.processor.EnableProcessor;
 import org.apache.james.imap.processor.main.DefaultImapProcessorFactory;
 import org.apache.james.mailbox.SubscriptionManager;
 import org.apache.james.mailbox.quota.QuotaRootResolver;
@@ -118,7 +121,8 @@ public final class ImapConnection {
         }
     }
 
-    private static ImapProcessor createProcessor(
+    /** It is synchronized because James adds the processors to a static list without a lock. */
+    private static synchronized ImapProcessor createProcessor(
             SessionAccounts accounts, KopraMailboxManager manager, SubscriptionManager subscriptions) {
         QuotaRootResolver quotaRoots = manager.getQuotaComponents().getQuotaRootResolver();
         // The processors get an event bus without events: SelectedFolder reads every change from the store, in commit
@@ -130,6 +134,7 @@ public final class ImapConnection {
                 new KopraQuotaManager(accounts, quotaRoots),
                 quotaRoots,
                 JamesRuntime.METRICS);
+        clearEnableProcessors();
         // The reasons are in journal/mail-server-on-james.md.
         processor.configure(ImapConfiguration.builder()
                 .disabledCaps("QRESYNC", "SEARCHRES", "REPLACE")
@@ -138,5 +143,15 @@ public final class ImapConnection {
                 .isProvisionDefaultMailboxes(false)
                 .build());
         return processor;
+    }
+
+    /** James's static list would retain every connection. Only its ENABLE reads the list, and {@link CommandExecutor} replaces that. */
+    private static void clearEnableProcessors() {
+        try {
+            ((List<?>) FieldUtils.readStaticField(EnableProcessor.class, "capabilities", /* forceAccess= */ true))
+                    .clear();
+        } catch (IllegalAccessException exception) {
+            throw new IllegalStateException("Cannot read the field EnableProcessor.capabilities", exception);
+        }
     }
 }

@@ -135,6 +135,32 @@ class ConcurrentReadTest extends ServerFixture {
                 .doesNotThrowAnyException();
     }
 
+    @ParameterizedTest
+    @CsvSource({"UID SEARCH", "UID SEARCH RETURN (MAX)"})
+    void searchHasAModSeqIfItsMatchIsExpunged(String command) throws IOException {
+        alice.requireOk("STORE 1 +FLAGS (\\Deleted)");
+        bob.requireOk("SELECT " + SHARED + " (CONDSTORE)");
+        runBeforeScan(Tables.MESSAGES, () -> runBeforeScan(Tables.MESSAGES, () -> alice.requireOk("EXPUNGE")));
+
+        assertThat(bob.requireOk(command + " MODSEQ 1")).containsPattern(" 1 \\(?MODSEQ 2");
+        assertThat(interceptor.hasIntercepted()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SELECT #user.alice.Work", "GETMETADATA #user.alice.Work /shared/comment"})
+    void commandDoesNotReportADeletedFolderAsEmpty(String command) throws IOException {
+        alice.requireOk("CREATE Work");
+        alice.requireOk("COPY 1 Work");
+        alice.requireOk("SETMETADATA Work (/shared/comment \"x\")");
+        alice.requireOk("SETACL Work " + BOB + " lr");
+        Predicate<InvocationOnMock> isRead =
+                matchRead(_ -> true).or(ClientInterceptor.matchMethod("runReadOnlyTransaction"));
+        interceptor.runBefore(isRead, () -> interceptor.runBefore(isRead, () -> alice.requireOk("DELETE Work")));
+
+        assertThat(bob.runImap(command)).contains("t NO");
+        assertThat(interceptor.hasIntercepted()).isTrue();
+    }
+
     private void prepareExpungeDuringDownload() throws IOException {
         alice.appendMessage("INBOX (\\Deleted)", createLargeMessage("large", 1 << 20));
         bob.requireOk("SELECT " + SHARED);

@@ -172,7 +172,7 @@ final class CommandExecutor {
                         Queries.createPrefixQuery(Tables.UID_BLOCKS, folderId),
                         Messages.createRangeQuery(folderId, UidBlocks.ALL_UIDS, Limits.DEFAULT_PAGE_ROWS)));
                 yield context.runJamesProcessor(
-                        request, response -> Optional.of(new SearchModSeqs(folder).correctResponse(response)));
+                        request, response -> Optional.of(new SearchModSeqs(folder, session).correctResponse(response)));
             }
             default -> runAccountCommand(request);
         };
@@ -189,14 +189,16 @@ final class CommandExecutor {
             case SubscribeRequest _, UnsubscribeRequest _ -> runSpeculatively(request);
             case GetMetadataRequest getMetadata -> {
                 prefetchRows(List.of());
-                requireLookupRight(getMetadata.getMailboxName());
+                MailAccount account = requireLookupRight(getMetadata.getMailboxName());
                 // The grammar has no METADATA response without an entry.
-                yield context.runJamesProcessor(
-                        request,
-                        response -> response instanceof MetadataResponse metadata
-                                        && metadata.getMailboxAnnotations().isEmpty()
-                                ? Optional.empty()
-                                : Optional.of(response));
+                yield account.group()
+                        .runAtOnePosition(() -> context.runJamesProcessor(
+                                request,
+                                response -> response instanceof MetadataResponse metadata
+                                                && metadata.getMailboxAnnotations()
+                                                        .isEmpty()
+                                        ? Optional.empty()
+                                        : Optional.of(response)));
             }
             case StatusRequest status -> {
                 prefetchRows(predictFolderQueries(status.getMailboxName()));
@@ -235,14 +237,15 @@ final class CommandExecutor {
         return Responses.createOk(request, null);
     }
 
-    /** RFC 5464 requires this right besides {@code r}, which James checks. */
-    private void requireLookupRight(String mailboxName) {
+    /** RFC 5464 requires this right besides {@code r}, which James checks. Returns the account of the folder. */
+    private MailAccount requireLookupRight(String mailboxName) {
         MailboxPath path = context.parsePath(mailboxName);
         MailAccount account = context.accounts().getAccount(Conversions.encodeOwner(path.getUser()));
         Folder folder = account.folders().findFolder(Conversions.encodePath(path));
         if (folder == null || !account.group().getRights().hasRights(folder, FolderRights.LOOKUP)) {
             throw Refusal.FOLDER_NOT_FOUND.createException("No folder is named " + path.getName());
         }
+        return account;
     }
 
     private StatusResponse runAfterPrefetch(ImapRequest request, List<Query> queries) {
@@ -291,14 +294,27 @@ final class CommandExecutor {
                             PermanentFlags.isResponse(untagged) ? createPermanentFlags(request) : untagged));
             if (response.getServerResponseType() == StatusResponse.Type.OK
                     && session.getSelected() instanceof SelectedMailboxImpl mailbox) {
-                selected = new SelectedFolder(
-                        context, mailbox, getKnownFolder(request), request instanceof ExamineRequest);
+                Folder folder = getKnownFolder(request);
+                if (mailbox.existsCount() != folder.getMessageCount()) {
+                    requireExistingFolder(folder);
+                }
+                selected = new SelectedFolder(context, mailbox, folder, request instanceof ExamineRequest);
             }
             return response;
         } finally {
             if (selected == null) {
                 session.enterState(ImapSessionState.AUTHENTICATED, null);
             }
+        }
+    }
+
+    /** Distinguishes an expunge from a deletion of {@code folder} between the reads of its row and its UIDs. */
+    private void requireExistingFolder(Folder folder) {
+        AccountGroup group = getSelectedAccount().group();
+        group.expireReads();
+        if (Tables.FOLDERS.getRow(group, folder.getId()) == null) {
+            throw Refusal.FOLDER_NOT_FOUND.createException(
+                    "No folder is named " + folder.getPath().getName());
         }
     }
 

@@ -166,6 +166,10 @@ final class SelectedFolder {
         highestSentModSeq = Math.max(highestSentModSeq, modSeq);
     }
 
+    long getSynchronizedModSeq() {
+        return synchronizedModSeq;
+    }
+
     boolean isBehindSentModSeq() {
         return context.isCondstoreEnabled() && synchronizedModSeq < highestSentModSeq;
     }

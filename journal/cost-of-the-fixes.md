@@ -51,3 +51,12 @@ Release 0.6.0 (c308b580) and b1f3fd13 alternated three times, with the same comm
 | `mail-write` | 2,016; 2,377; 2,298 | 2,075; 2,223; 2,360 | 3% lower, within the spread |
 
 The figures followed the host: its contention was highest in the first run of each. In the one uncontended run of each, both workloads differed by under 1.5%. These runs have no outage, erasure or backup, where most fixes have their cost.
+
+The comparison was repeated with f94849e4, after which only the mail server changed. Every run verified, none failed a request, and at least 99.6% of the writes were in budget.
+
+| `kopra bench` | 0.6.0 | f94849e4 | Medians |
+|---|---|---|---|
+| `mail` | 7,644; 8,991; 9,187 | 8,224; 7,804; 7,918 | 12% lower |
+| `mail-write` | 2,277; 2,421; 2,527 | 2,449; 2,307; 2,289 | 5% lower |
+
+The first run of 0.6.0 waited 30 s for the host's CPU, and its others under 1 s. The new build's runs waited 1 to 6 s. Without that first run, the ranges of `mail` do not overlap, so the cost may be real. It was not traced to a fix.

@@ -1,7 +1,7 @@
 # Verdicts on the known bugs
 
 A model that wrote none of the fixes or arguments read those of each bug in the README's [known issues](../README.md#known-issues), to decide whether a fix is left to try.
-The verdicts rest on the journal and the manual. No "fix to try" has been built, so any of them may fail.
+The verdicts rest on the journal and the manual. The models that then built a fix or an attempt updated its row. No remaining "fix to try" has been built, so any of them may fail.
 
 | Verdict | Meaning |
 |---|---|
@@ -78,6 +78,16 @@ A bug's name links to its entry, which has the full argument.
 | [`truncated_users_file_bounces_mail`](bugs/truncated_users_file_bounces_mail.md) | Limit | The server's inputs equal those for an address that has never existed, which must get 550 |
 | **The operator's tools** | | |
 | [`backup_command_memory_grows_with_packs`](bugs/backup_command_memory_grows_with_packs.md) | Fix to try | The objections are costs. Compare one prefix of the names at a time, with as many passes as a fixed buffer needs |
+
+These were found after that reading, so their verdicts had no second reader.
+
+| Bug | Verdict | Reason, or the fix |
+|---|---|---|
+| [`restart_drops_large_lost_rows_copies`](bugs/clean_restart_drops_lost_rows_copies.md) | Fix to try | Store the queue of saves, or delay each discard until its copy is durable |
+| [`erased_snapshot_disk_hides_fork`](bugs/erased_snapshot_disk_hides_fork.md) | Attempt failed | One rule reported losses after ordinary faults, and a narrower one missed this fork |
+| [`silent_joiner_brings_lost_history`](bugs/silent_joiner_brings_lost_history.md) | Fix to try | Let a joiner discard its copy at a new generation, as a learner does |
+| [`recover_needs_lost_system_group`](bugs/recover_needs_lost_system_group.md) | Partial attempt | Forcing the map ended this wait, but could give one map two successors |
+| [`fetch_beside_expunge_closes_connection`](bugs/fetch_beside_expunge_closes_connection.md) | Fix to try | Pin the message's position for the response, or spool the message first |
 
 ## Limits and missing features that the README does not list
 

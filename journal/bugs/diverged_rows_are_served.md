@@ -18,3 +18,5 @@ So the checksum fixes only changed values, and the digest needs a scan of the wh
 for the values that procedures and conditional writes compute. It would change the format of every value. A hash tree in the store would verify a single read, and was not built.
 
 **Test.** `KnownRecoveryScenarioTest.corruptRowIsNotServedBeforeTheScrub` shows the bug.
+
+The code of the probes is commit cfd9e9eb.

@@ -29,3 +29,5 @@ A node with a full disk handles no receipt during a resync, so it holds the snap
 and `saveOfAFullDiskRestartsAfterAReceiptTimeout`. `ItsNodeCrashesAfterTheSkip` and `ItsNodeRestartsAfterTheRebuild` show the remainder.
 
 Only the full disk has run on real processes, and without a fork: a demoted node returned to a log that it could not compare, while the third site was down. A peer then had all 30 of its rows. Before the fix, no node listed a copy.
+
+The code of the delayed discard and the stored suspicion is commit ca3ccd6b.

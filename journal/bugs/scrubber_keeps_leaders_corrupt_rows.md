@@ -24,3 +24,5 @@ In the simulator it kept the intact replica after an extra row, a changed value 
 A cheap range delete would need digests of key ranges, or would have to invalidate the digest until the next scrub. Neither was built.
 
 **Test.** `KnownRecoveryScenarioTest.scrubberKeepsTheIntactOneOfTwoReplicas` shows the bug.
+
+The code of the digest is commit 764d4782, and its probes are cfd9e9eb.

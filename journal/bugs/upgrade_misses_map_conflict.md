@@ -28,3 +28,5 @@ The gain is small: the controller of 0.5.0 takes the version of a provisional or
 **Why the rest has no fix.** In one run a node has missed the maps that followed its own, which moved a shard twice. In the other, another branch has moved it once and used as many versions. 0.5.0 stores the same two maps for both, and in the first the higher one must win.
 
 **Tests.** `MapConflictsTest.confirmedMapsOfFormat6ConflictIfTheHigherOneLacksAnAssignedMemberId`, and `confirmedMapsOfFormat6ConflictIfOnlyTheLowerOneHasMovedAShard` for the remainder. It has not run on real processes.
+
+The code of the prototype is commit d4ebf65c.

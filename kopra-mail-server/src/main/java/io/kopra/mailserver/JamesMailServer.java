@@ -14,6 +14,7 @@ import io.kopra.mailstore.launch.MailServerOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -32,6 +33,8 @@ public final class JamesMailServer implements MailServer.Provider {
     @Override
     public MailServer startServer(KopraClient client, MailServerOptions options) throws IOException {
         JAMES_LOGGER.setLevel(Level.WARNING);
+        // Mime4j converts the case of MIME names in the default locale, and Turkish maps I to a dotless i.
+        Locale.setDefault(Locale.US);
         UsersFile users = new UsersFile(options.usersFile(), options.storage().groupPrefix());
         RunningServer server = new RunningServer(
                 new LinkedHashMap<>(),

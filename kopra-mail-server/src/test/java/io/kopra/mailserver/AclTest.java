@@ -250,4 +250,33 @@ class AclTest extends ServerFixture {
         assertThat(parseNumber(selectInbox(server, BOB).requireOk("STATUS INBOX (MESSAGES)"), "MESSAGES"))
                 .isEqualTo(expectedBobCount);
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"MOVE 1 INBOX", "STORE 1 +FLAGS (\\Flagged)", "EXPUNGE", "DELETE " + SHARED})
+    void refusalNamesTheMissingRightOfAReadableFolder(String command) throws IOException {
+        selectSharedFolder("rs");
+
+        assertThat(bob.runImap(command)).startsWith("t NO [NOPERM]");
+    }
+
+    @Test
+    void deleteDoesNotRevealAPrivateFolder() throws IOException {
+        String response = bob.runImap("DELETE " + SHARED + ".Child");
+        alice.requireOk("DELETE Team.Child");
+
+        assertThat(response).startsWith("t NO").isEqualTo(bob.runImap("DELETE " + SHARED + ".Child"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"i, false", "ri, true"})
+    void onlyAReaderOfTheTargetGetsItsUids(String rights, boolean expectsUids) throws IOException {
+        alice.requireOk("SETACL Team " + BOB + " " + rights);
+        bob.appendMessage("INBOX", createMessage("b"));
+
+        for (String command : List.of("APPEND " + SHARED + " {2+}\r\n\r\n", "COPY 1 " + SHARED, "MOVE 1 " + SHARED)) {
+            String response = bob.requireOk(command);
+            assertThat(response.contains("UID ")).as(response).isEqualTo(expectsUids);
+        }
+        assertThat(alice.requireOk("STATUS Team (MESSAGES)")).contains("MESSAGES 4");
+    }
 }

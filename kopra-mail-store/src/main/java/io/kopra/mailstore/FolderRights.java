@@ -50,11 +50,15 @@ public record FolderRights(String grantee) {
                         .matchesAllOf(rights);
     }
 
-    /** Throws {@link Refusal#RIGHT_MISSING}, or {@link Refusal#FOLDER_NOT_FOUND} if the caller may not list {@code folder}. */
+    public boolean hasRevealingRight(Folder folder) {
+        return REVEALING_RIGHTS.chars().anyMatch(right -> hasRights(folder, Character.toString(right)));
+    }
+
+    /** Throws {@link Refusal#RIGHT_MISSING}, or {@link Refusal#FOLDER_NOT_FOUND} if the caller has none of {@link #REVEALING_RIGHTS}. */
     public void requireRights(Folder folder, String rights) {
         if (!hasRights(folder, rights)) {
             String name = folder.getPath().getName();
-            throw hasRights(folder, LOOKUP)
+            throw hasRevealingRight(folder)
                     ? Refusal.RIGHT_MISSING.createException(
                             "The command requires the rights %s on folder %s".formatted(rights, name))
                     : Refusal.FOLDER_NOT_FOUND.createException("No folder is named " + name);

@@ -4,6 +4,8 @@ import io.kopra.mailserver.account.MailAccount;
 import io.kopra.mailserver.account.SessionAccounts;
 import io.kopra.mailserver.james.Conversions;
 import io.kopra.mailserver.net.Connection;
+import io.kopra.mailstore.FolderRights;
+import io.kopra.mailstore.proto.Folder;
 import io.kopra.mailstore.proto.FolderPath;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +61,16 @@ record CommandContext(
         } catch (DeniedAccessOnSharedMailboxException | IllegalArgumentException _) {
             return null;
         }
+    }
+
+    /** RFC 4315 reveals the UIDs of new messages only to a user who may read the folder {@code path}. */
+    boolean hasReadRight(MailboxPath path) {
+        if (path.belongsTo(session.getMailboxSession())) {
+            return true;
+        }
+        MailAccount account = accounts.getAccount(Conversions.encodeOwner(path.getUser()));
+        Folder folder = account.folders().findFolder(Conversions.encodePath(path));
+        return folder != null && account.group().getRights().hasRights(folder, FolderRights.READ);
     }
 
     boolean isCondstoreEnabled() {

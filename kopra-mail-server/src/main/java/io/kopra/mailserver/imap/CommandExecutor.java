@@ -185,6 +185,14 @@ final class CommandExecutor {
             case IdleRequest _ -> new IdleCommand(context).runUntilDone(request, selected);
             case AppendRequest append
             when context.findOwnPath(append.getMailboxName()) != null -> runSpeculatively(request);
+            case AppendRequest append -> {
+                prefetchRows(List.of());
+                boolean isReadable = context.hasReadRight(context.parsePath(append.getMailboxName()));
+                StatusResponse response = context.runJamesProcessor(request);
+                yield isReadable || response.getServerResponseType() != StatusResponse.Type.OK
+                        ? response
+                        : Responses.createOk(request, null);
+            }
             case CreateRequest create -> new FolderCommands(context).createFolder(create);
             case SubscribeRequest _, UnsubscribeRequest _ -> runSpeculatively(request);
             case GetMetadataRequest getMetadata -> {
@@ -208,6 +216,12 @@ final class CommandExecutor {
             case RenameRequest rename -> new FolderCommands(context).renameFolder(rename, selected);
             case DeleteRequest delete
             when isOwnFolderOtherThanInbox(delete.getMailboxName()) -> new FolderCommands(context).deleteFolder(delete);
+            case DeleteRequest delete
+            when context.findOwnPath(delete.getMailboxName()) == null -> {
+                prefetchRows(List.of());
+                requireDeleteRight(delete.getMailboxName());
+                yield context.runJamesProcessor(request);
+            }
             case ListNamesRequest list -> {
                 prefetchRows(List.of(
                         Queries.createPrefixQuery(Tables.FOLDERS),
@@ -246,6 +260,17 @@ final class CommandExecutor {
             throw Refusal.FOLDER_NOT_FOUND.createException("No folder is named " + path.getName());
         }
         return account;
+    }
+
+    /** James's refusal would distinguish a private folder from an absent one. */
+    private void requireDeleteRight(String mailboxName) {
+        MailboxPath path = context.parsePath(mailboxName);
+        MailAccount account = context.accounts().getAccount(Conversions.encodeOwner(path.getUser()));
+        Folder folder = account.folders().findFolder(Conversions.encodePath(path));
+        if (folder == null || !account.group().getRights().hasRevealingRight(folder)) {
+            throw Refusal.FOLDER_NOT_FOUND.createException("No folder has this name");
+        }
+        account.group().getRights().requireRights(folder, FolderRights.DELETE_FOLDER);
     }
 
     private StatusResponse runAfterPrefetch(ImapRequest request, List<Query> queries) {

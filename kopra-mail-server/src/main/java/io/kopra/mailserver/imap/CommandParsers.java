@@ -6,14 +6,17 @@ import com.google.common.base.Ascii;
 import jakarta.mail.Flags;
 import java.io.IOException;
 import java.text.ParseException;
+import java.text.ParsePosition;
 import java.text.SimpleDateFormat;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.james.imap.api.ImapCommand;
@@ -33,6 +36,7 @@ import org.apache.james.imap.decode.main.DefaultImapDecoder;
 import org.apache.james.imap.decode.parser.FetchCommandParser;
 import org.apache.james.imap.decode.parser.ImapParserFactory;
 import org.apache.james.imap.decode.parser.UidCommandParser;
+import org.apache.james.imap.message.Literal;
 import org.apache.james.imap.message.MailboxName;
 import org.apache.james.imap.message.request.AppendRequest;
 import org.apache.james.imap.message.request.DeleteACLRequest;
@@ -45,6 +49,11 @@ import org.jspecify.annotations.Nullable;
 
 /** James's command parsers, with replacements for those that refuse or misread legal arguments. */
 final class CommandParsers {
+    /** The start of the year 1 in the Julian calendar. */
+    private static final Instant MIN_INTERNAL_DATE = Instant.parse("0000-12-30T00:00:00Z");
+
+    private static final Instant MAX_INTERNAL_DATE = Instant.parse("9999-12-31T23:59:59Z");
+
     private CommandParsers() {}
 
     interface ElementParser {
@@ -117,6 +126,17 @@ final class CommandParsers {
         return null;
     }
 
+    /** Consumes the rest of a command, including its literals, but not its CRLF. */
+    static void skipArguments(ImapRequestLineReader reader) throws DecodingException {
+        while (reader.nextWordCharLenient().isPresent()) {
+            if (reader.nextChar() == '"' || reader.nextChar() == '{') {
+                reader.astring(ISO_8859_1);
+            } else {
+                reader.consume();
+            }
+        }
+    }
+
     static void checkSyntax(boolean isValid, String message) throws DecodingException {
         if (!isValid) {
             throw createError(message);
@@ -150,13 +170,7 @@ final class CommandParsers {
 
     /** The server uses none of the client's fields, so it accepts any. James refuses a literal, and a repeated field. */
     private static ImapMessage parseId(ImapRequestLineReader reader, Tag tag) throws DecodingException {
-        while (reader.nextWordCharLenient().isPresent()) {
-            if (reader.nextChar() == '"' || reader.nextChar() == '{') {
-                reader.astring(ISO_8859_1);
-            } else {
-                reader.consume();
-            }
-        }
+        skipArguments(reader);
         reader.eol();
         return new IDRequest(tag, Optional.empty());
     }
@@ -165,10 +179,16 @@ final class CommandParsers {
     private static ImapMessage parseAppend(ImapRequestLineReader reader, Tag tag) throws DecodingException {
         String mailboxName = reader.mailbox();
         Flags flags = reader.nextWordChar() == '(' ? reader.flagList() : new Flags();
-        Date date = reader.nextWordChar() == '"' ? parseDateTime(reader.consumeQuoted()) : Date.from(Instant.now());
+        String dateText = reader.nextWordChar() == '"' ? reader.consumeQuoted() : null;
+        Date date = dateText == null ? Date.from(Instant.now()) : parseDateTime(dateText);
         reader.nextWordChar();
         try {
-            return new AppendRequest(mailboxName, flags, date, reader.consumeLiteral(true).right, tag);
+            Literal message = reader.consumeLiteral(true).right;
+            // An error before a non-synchronizing literal would close the connection.
+            if (dateText != null) {
+                checkDateRange(dateText, date.toInstant());
+            }
+            return new AppendRequest(mailboxName, flags, date, message, tag);
         } catch (IOException exception) {
             throw new DecodingException(HumanReadableText.SOCKET_IO_FAILURE, "Cannot read the message", exception);
         }
@@ -183,6 +203,19 @@ final class CommandParsers {
         } catch (ParseException _) {
             throw createError("The date " + text + " is malformed");
         }
+    }
+
+    /** Checks the range of each field of {@code text}, which may have a leap second, and of the year of {@code instant}. */
+    private static void checkDateRange(String text, Instant instant) throws DecodingException {
+        SimpleDateFormat format = new SimpleDateFormat("dd-MMM-yyyy HH:mm:ss", Locale.US);
+        format.setTimeZone(TimeZone.getTimeZone(ZoneOffset.UTC));
+        format.setLenient(false);
+        checkSyntax(
+                format.parse(text.replace(":60 ", ":59 "), new ParsePosition(0)) != null,
+                "The date " + text + " does not exist");
+        checkSyntax(
+                !instant.isBefore(MIN_INTERNAL_DATE) && !instant.isAfter(MAX_INTERNAL_DATE),
+                "The date " + text + " is outside the years 1 to 9999 in UTC");
     }
 
     private static ImapMessage parseGetQuota(ImapRequestLineReader reader, Tag tag) throws DecodingException {

@@ -95,7 +95,9 @@ record MessageCommands(CommandContext context, SelectedFolder selected) {
         LongStream.Builder sourceUids = LongStream.builder();
         LongStream.Builder targetUids = LongStream.builder();
         MessageSet messages = new MessageSet(uids, request.isUseUids() ? 0 : selected.countKnownMessages(uids));
-        Folder target = transferMessages(messages, request.getMailboxName(), isMove, change -> {
+        MailboxPath targetPath = parseTargetPath(request.getMailboxName());
+        boolean isTargetReadable = context.hasReadRight(targetPath);
+        Folder target = transferMessages(messages, targetPath, isMove, change -> {
             sourceUids.add(change.getBefore().getUid());
             targetUids.add(change.getAfter().getUid());
             if (isMove) {
@@ -103,7 +105,7 @@ record MessageCommands(CommandContext context, SelectedFolder selected) {
             }
         });
         IdRange[] copiedUids = Responses.encodeIntervals(UidIntervals.collectUids(sourceUids.build()));
-        if (copiedUids.length == 0) {
+        if (copiedUids.length == 0 || !isTargetReadable) {
             return Responses.createOk(request, null);
         }
         StatusResponse.ResponseCode code = StatusResponse.ResponseCode.copyUid(
@@ -128,8 +130,7 @@ record MessageCommands(CommandContext context, SelectedFolder selected) {
 
     /** Returns the target folder. */
     private Folder transferMessages(
-            MessageSet messages, String targetName, boolean isMove, Consumer<MessageChange> consumer) {
-        MailboxPath path = parseTargetPath(targetName);
+            MessageSet messages, MailboxPath path, boolean isMove, Consumer<MessageChange> consumer) {
         String owner = Conversions.encodeOwner(path.getUser());
         CopyMessages.Builder copy = CopyMessages.newBuilder().setIsMove(isMove);
         if (selected.isOwnedByUser() && owner.equals(context.getUser())) {

@@ -1,6 +1,10 @@
 package io.kopra.mailserver.imap;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Ascii;
+import com.google.common.base.Utf8;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -25,11 +29,22 @@ final class MetadataParsers {
         List<MailboxAnnotation> annotations = new ArrayList<>();
         CommandParsers.parseList(reader, () -> {
             MailboxAnnotationKey key = new MailboxAnnotationKey(reader.astring());
-            String value = CommandParsers.parseNullableString(reader);
+            String value =
+                    reader.nextWordChar() == '~' ? parseLiteral8(reader) : CommandParsers.parseNullableString(reader);
             annotations.add(value == null ? MailboxAnnotation.nil(key) : MailboxAnnotation.newInstance(key, value));
         });
         reader.eol();
         return new SetMetadataRequest(tag, name, annotations);
+    }
+
+    /** Refuses binary data, because James stores a value as text. */
+    private static String parseLiteral8(ImapRequestLineReader reader) throws DecodingException {
+        reader.consumeChar('~');
+        String octets = reader.consumeLiteral(ISO_8859_1);
+        byte[] bytes = octets.getBytes(ISO_8859_1);
+        CommandParsers.checkSyntax(
+                Utf8.isWellFormed(bytes) && octets.indexOf(0) < 0, "A METADATA value must be UTF-8 without NUL");
+        return new String(bytes, UTF_8);
     }
 
     /** The RFC's grammar has the options before the folder's name, and its examples after it. */

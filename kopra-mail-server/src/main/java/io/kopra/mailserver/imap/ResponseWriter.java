@@ -1,6 +1,7 @@
 package io.kopra.mailserver.imap;
 
 import com.google.common.io.ByteStreams;
+import io.kopra.mailserver.james.Conversions;
 import io.kopra.mailserver.net.Connection;
 import java.io.EOFException;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IORunnable;
+import org.apache.james.imap.api.ImapConstants;
 import org.apache.james.imap.api.message.response.ImapResponseMessage;
 import org.apache.james.imap.api.process.ImapProcessor;
 import org.apache.james.imap.encode.ImapEncoder;
@@ -15,6 +17,8 @@ import org.apache.james.imap.encode.ImapResponseWriter;
 import org.apache.james.imap.encode.main.DefaultImapEncoderFactory;
 import org.apache.james.imap.message.Literal;
 import org.apache.james.imap.message.response.MyRightsResponse;
+import org.apache.james.imap.message.response.QuotaResponse;
+import org.apache.james.imap.message.response.QuotaRootResponse;
 
 /** Encodes responses into a connection. A slow reader blocks the writing thread. */
 final class ResponseWriter implements ImapProcessor.Responder, ImapResponseWriter {
@@ -35,6 +39,24 @@ final class ResponseWriter implements ImapProcessor.Responder, ImapResponseWrite
                     .message("MYRIGHTS")
                     .mailbox(rights.getMailboxName().asString())
                     .quote(rights.getMyRights().serialize())
+                    .end());
+        } else if (response instanceof QuotaRootResponse root && !Conversions.isKeyword(root.getQuotaRoot())) {
+            // James's encoders send every quota root as an atom.
+            writeOrAbort(() -> composer.untagged()
+                    .message("QUOTAROOT")
+                    .mailbox(root.getMailboxName())
+                    .quote(root.getQuotaRoot())
+                    .end());
+        } else if (response instanceof QuotaResponse quota && !Conversions.isKeyword(quota.getQuotaRoot())) {
+            int divisor = quota.getResourceName().equals(ImapConstants.STORAGE_QUOTA_RESOURCE) ? 1024 : 1;
+            writeOrAbort(() -> composer.untagged()
+                    .message("QUOTA")
+                    .quote(quota.getQuotaRoot())
+                    .openParen()
+                    .message(quota.getResourceName())
+                    .message(quota.getQuota().getUsed().asLong() / divisor)
+                    .message(quota.getQuota().getLimit().asLong() / divisor)
+                    .closeParen()
                     .end());
         } else {
             writeOrAbort(() -> ENCODER.encode(response, composer));

@@ -1,6 +1,8 @@
 package io.kopra.mailserver.imap;
 
 import com.google.common.base.Ascii;
+import java.nio.charset.IllegalCharsetNameException;
+import java.nio.charset.UnsupportedCharsetException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.james.imap.api.message.IdRange;
@@ -14,6 +16,17 @@ import org.apache.james.imap.decode.parser.SearchCommandParser;
 final class SearchParser extends SearchCommandParser {
     SearchParser() {
         super(Responses.STATUS);
+    }
+
+    /** An unread non-synchronizing literal would close the connection before the BADCHARSET response. */
+    @Override
+    public SearchKey decode(ImapSession session, ImapRequestLineReader reader) throws DecodingException {
+        try {
+            return super.decode(session, reader);
+        } catch (IllegalCharsetNameException | UnsupportedCharsetException exception) {
+            CommandParsers.skipArguments(reader);
+            throw exception;
+        }
     }
 
     @Override

@@ -60,7 +60,7 @@ final class TextSearch {
     /** A message with a field that is too long for the heap is searched without decoding, all headers included. */
     boolean matchesMessage(IOSupplier<InputStream> message) throws IOException {
         try (InputStream input = message.get()) {
-            return matchesParts(input);
+            return matchesParts(input, /* parentDepth= */ 0);
         } catch (MimeException _) {
             try (InputStream input = message.get()) {
                 return matchesStream(input, StandardCharsets.UTF_8);
@@ -68,10 +68,10 @@ final class TextSearch {
         }
     }
 
-    private boolean matchesParts(InputStream message) throws IOException, MimeException {
+    private boolean matchesParts(InputStream message, int parentDepth) throws IOException, MimeException {
         MimeTokenStream tokens = new MimeTokenStream(LIMITS, DecodeMonitor.SILENT, new DefaultBodyDescriptorBuilder());
         tokens.parse(message);
-        int depth = 0;
+        int depth = parentDepth;
         for (EntityState state = tokens.getState(); state != EntityState.T_END_OF_STREAM; state = tokens.next()) {
             switch (state) {
                 case T_START_MESSAGE, T_START_BODYPART -> depth++;
@@ -83,9 +83,11 @@ final class TextSearch {
             boolean isMatch = switch (state) {
                 case T_FIELD -> (includesHeader || depth > 1) && matchesField(tokens.getField());
                 case T_BODY ->
-                    matchesStream(
-                            tokens.getDecodedInputStream(),
-                            chooseCharset(tokens.getBodyDescriptor().getCharset()));
+                    (depth <= MAX_DEPTH && isGlobalMessage(tokens))
+                            ? matchesParts(skipEmptyReads(tokens.getDecodedInputStream()), depth)
+                            : matchesStream(
+                                    tokens.getDecodedInputStream(),
+                                    chooseCharset(tokens.getBodyDescriptor().getCharset()));
                 case T_PREAMBLE, T_EPILOGUE -> matchesStream(tokens.getInputStream(), StandardCharsets.UTF_8);
                 default -> foldedText.isEmpty();
             };
@@ -94,6 +96,11 @@ final class TextSearch {
             }
         }
         return false;
+    }
+
+    /** Mime4j itself descends only into {@code message/rfc822}. */
+    private static boolean isGlobalMessage(MimeTokenStream tokens) {
+        return "message/global".equals(tokens.getBodyDescriptor().getMimeType());
     }
 
     private boolean matchesField(Field field) {

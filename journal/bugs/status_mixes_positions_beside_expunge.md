@@ -8,6 +8,6 @@
 
 **Fix.** A STATUS with one of those items, also inside LIST, runs in a read-only transaction, which pins one position. So does GETMETADATA. A SELECT that finds fewer UIDs than the row counts reads the row again, and gets `NO` if it is gone.
 
-**Cost.** Two more requests for each such folder, which create and release the pin. The command gets `NO` if the replica that holds the pin fails.
+**Cost.** Two more requests for each such folder, which create and release the pin. The failure of the node that holds the pin [delays the command](status_size_fails_on_node_loss.md).
 
 **Test.** `ConcurrentReadTest.statusSumsOnlyTheMessagesThatItCounts` and `commandDoesNotReportADeletedFolderAsEmpty`.

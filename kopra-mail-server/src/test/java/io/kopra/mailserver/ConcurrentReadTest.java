@@ -3,10 +3,15 @@ package io.kopra.mailserver;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
+import io.kopra.api.KopraException;
+import io.kopra.api.ReadTransaction;
 import io.kopra.api.StreamedValue;
+import io.kopra.api.proto.ErrorCode;
 import io.kopra.api.proto.Query;
 import io.kopra.api.proto.ReadRequest;
+import io.kopra.api.proto.Scan;
 import io.kopra.api.table.Selection;
 import io.kopra.api.table.Table;
 import io.kopra.junit.KnownBug;
@@ -14,6 +19,8 @@ import io.kopra.mailstore.Tables;
 import io.kopra.mailstore.proto.StoredMessage;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -82,6 +89,36 @@ class ConcurrentReadTest extends ServerFixture {
         assertThat(parseNumber(response, "DELETED")).isEqualTo(expectedCount);
         assertThat(parseNumber(response, "SIZE"))
                 .isEqualTo(expectedCount * createMessage("a").length());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"COPY 1 INBOX", "EXPUNGE"})
+    void statusIgnoresAChangeBetweenItsCountAndItsScan(String concurrentCommand) throws IOException {
+        alice.requireOk("STORE 1 +FLAGS (\\Deleted)");
+        AtomicBoolean hasRun = runBeforePinnedScan(() -> alice.requireOk(concurrentCommand));
+
+        String response = bob.requireOk("STATUS " + SHARED + " (MESSAGES SIZE)");
+
+        assertThat(hasRun).isTrue();
+        assertThat(parseNumber(response, "MESSAGES")).isEqualTo(1);
+        assertThat(parseNumber(response, "SIZE")).isEqualTo(createMessage("a").length());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STATUS %s (MESSAGES SIZE)", "LIST \"\" %s RETURN (STATUS (MESSAGES SIZE))"})
+    void statusSurvivesTheLossOfItsPin(String command) throws IOException {
+        AtomicBoolean hasRun = runBeforePinnedScan(() -> {
+            deliverMessages("b");
+            throw new KopraException(ErrorCode.POSITION_TOO_OLD, "The pin is lost");
+        });
+
+        String response = bob.requireOk(command.formatted(SHARED));
+
+        assertThat(hasRun).isTrue();
+        assertThat(response).containsOnlyOnce("* STATUS");
+        assertThat(parseNumber(response, "MESSAGES")).isEqualTo(2);
+        assertThat(parseNumber(response, "SIZE"))
+                .isEqualTo(2L * createMessage("a").length());
     }
 
     @ParameterizedTest
@@ -175,16 +212,40 @@ class ConcurrentReadTest extends ServerFixture {
                 matchRead(query -> query.getGet().startsWith(chunkPrefix)), () -> alice.requireOk("EXPUNGE"));
     }
 
+    /** Runs {@code step} before the first scan of messages in the next read-only transaction. */
+    private AtomicBoolean runBeforePinnedScan(Executable step) {
+        ByteString prefix = computeScanPrefix(Tables.MESSAGES);
+        AtomicBoolean hasRun = new AtomicBoolean();
+        interceptor.interceptOnce(ClientInterceptor.matchMethod("runReadOnlyTransaction"), (arguments, request) -> {
+            @SuppressWarnings("unchecked")
+            Function<ReadTransaction, Object> function = (Function<ReadTransaction, Object>) arguments[3];
+            arguments[3] = function.<ReadTransaction>compose(transaction ->
+                    Reflection.newProxy(ReadTransaction.class, (_, method, values) -> {
+                        if (method.getName().equals("scanPage")
+                                && ((Scan) values[0]).getRange().getStart().startsWith(prefix)
+                                && !hasRun.getAndSet(true)) {
+                            step.execute();
+                        }
+                        return method.invoke(transaction, values);
+                    }));
+            return request.call();
+        });
+        return hasRun;
+    }
+
     private void runBeforeScan(Table<?> table, Executable step) {
         interceptor.runBefore(matchScan(table), step);
     }
 
     private Predicate<InvocationOnMock> matchScan(Table<?> table) {
+        ByteString prefix = computeScanPrefix(table);
+        return matchRead(query -> query.getScan().getRange().getStart().startsWith(prefix));
+    }
+
+    private ByteString computeScanPrefix(Table<?> table) {
         long folderId = readAliceGroup(transaction ->
                 Tables.FOLDERS.readRows(transaction, Selection.ALL).getFirst().getId());
-        ByteString prefix =
-                table.createScan(Selection.matchPrefix(folderId)).getRange().getStart();
-        return matchRead(query -> query.getScan().getRange().getStart().startsWith(prefix));
+        return table.createScan(Selection.matchPrefix(folderId)).getRange().getStart();
     }
 
     private Predicate<InvocationOnMock> matchRead(Predicate<Query> filter) {

@@ -118,6 +118,7 @@ class InterruptedTransferTest extends ServerFixture {
 
         bob.requireOk("MOVE 1:2 INBOX");
 
+        assertThat(interceptor.hasIntercepted()).isTrue();
         bob.requireOk("SELECT INBOX");
         assertThat(bob.requireOk("SEARCH KEYWORD urgent")).startsWith("* SEARCH 1\n");
     }

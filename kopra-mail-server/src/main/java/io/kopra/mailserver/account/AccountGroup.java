@@ -159,8 +159,26 @@ public final class AccountGroup implements ReadTransaction {
         }
     }
 
-    /** Runs {@code reads}, which must not commit, at one position. The command must have read the group. */
+    /**
+     * Runs {@code reads}, which must not commit, at one position. The command must have read the group. A pin exists on one node
+     * only, so {@code reads} runs once more, with a new pin, if one of its reads fails.
+     */
     public <T> T runAtOnePosition(Supplier<T> reads) {
+        KopraException earlierFailure = failure;
+        boolean wasPartlyApplied = isPartlyApplied;
+        try {
+            return runWithPin(reads);
+        } catch (KopraException exception) {
+            if (!exception.equals(failure)) {
+                throw exception;
+            }
+            failure = earlierFailure;
+            isPartlyApplied = wasPartlyApplied;
+            return runWithPin(reads);
+        }
+    }
+
+    private <T> T runWithPin(Supplier<T> reads) {
         return client.runReadOnlyTransaction(
                 groupId, ReadMode.requireAtLeast(readPosition), storage.timeout(), transaction -> {
                     advanceReadPosition(recordFailure(transaction::getPosition), transaction.getResetToken());

@@ -334,6 +334,7 @@ public final class Membership {
     public void handleRestart(int memberId) {
         reconfigurationProposer.discardVote(memberId);
         source.closeStreams(memberId);
+        copier.discardListings(memberId);
     }
 
     /** An empty node uses no relay, so its link to the controller may be down. */

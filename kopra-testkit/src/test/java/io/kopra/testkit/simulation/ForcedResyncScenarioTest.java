@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kopra.api.proto.SavedCopy;
 import io.kopra.core.model.ShardRecords;
+import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.GroupRecord;
 import io.kopra.core.proto.GroupState;
 import io.kopra.core.proto.NodeMessage;
@@ -27,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -281,6 +283,65 @@ class ForcedResyncScenarioTest {
     @KnownBug(name = "silent_joiner_brings_lost_history", failure = "is chosen through position")
     void silentJoinerOfALostHistoryRejectsNoLaterCommit() {
         restoreVotersDuringJoin(true);
+    }
+
+    /** Seed 110010320. The joiner C has a listing only in memory while A and B are restored, so their resync cannot list it. */
+    @Test
+    void joinerLogsNoBallotFromAListingOfALostHistory() {
+        LossScript losses = LossScript.startCluster(1, 1, 1);
+        ScriptedCluster script = losses.script();
+        new ForkedCluster(script).commitPlacement(GROUP_ID, A, List.of(A, B, C));
+        script.runFor(LEASE_NANOS);
+        Runnable restoreVoters = backUpSites(losses, A, B);
+        for (int rebootCount = 0; rebootCount < 3; rebootCount++) {
+            losses.rebootMachines(script.cluster.getMachines(List.of(A, B)));
+            script.commitWrite(A);
+        }
+        Runnable reconnectJoiner = script.isolateSites(C);
+        script.commitWrite(A);
+        AtomicBoolean hasRequestedPull = new AtomicBoolean();
+        Runnable deliverPulls = script.dropCopyMessages(sent -> {
+            boolean isPull = sent.sender().getSite() == C && sent.request().hasPullGroups();
+            hasRequestedPull.compareAndSet(false, isPull);
+            return isPull;
+        });
+        script.getMachine(C).getData().wipeDisks().run();
+        // Otherwise C logs the lost ballot from a change list or an accept, and the resync finds it there.
+        Runnable deliverAccepts = dropGroupMessages(script, C);
+        Runnable deliverChanges = script.addRule(transmission -> {
+            Frame.Builder frame = transmission.getFrame().toBuilder();
+            frame.getNodeMessagesBuilderList().stream()
+                    .filter(message -> transmission.getReceiver().getSite() == C && message.hasLeaseReply())
+                    .forEach(message -> message.getLeaseReplyBuilder().clearChanges());
+            transmission.replaceFrame(frame.build());
+        });
+        reconnectJoiner.run();
+        script.runUntil(hasRequestedPull::get);
+        Map<Integer, Long> promisedRoundsBySite = new HashMap<>();
+        script.cluster.addObserver(new ClusterObserver() {
+            @Override
+            public void onBatchDurable(Machine machine, long sequence, WalBatch records) {
+                for (GroupRecord record : RecordCodec.readRecords(records)) {
+                    if (record.getGroupId().equals(GROUP_ID)) {
+                        promisedRoundsBySite.merge(
+                                machine.getSite(),
+                                (long) record.getPromisedBallot().getRound(),
+                                Math::max);
+                    }
+                }
+            }
+        });
+
+        restoreVoters.run();
+        rebootAndForce(losses, A, B);
+        deliverAccepts.run();
+        deliverChanges.run();
+        IntStream.range(0, 8).forEach(_ -> script.commitWrite(A));
+        deliverPulls.run();
+        new MoveScript(script).awaitVoter(script.getMachine(C));
+
+        assertThat(promisedRoundsBySite.get(C)).isEqualTo(promisedRoundsBySite.get(A));
+        losses.repairAndAuditCluster();
     }
 
     @Test

@@ -195,6 +195,11 @@ public final class ShardCopier {
         startCopies();
     }
 
+    /** Called when {@code memberId} has restarted, before its resync can list this node. */
+    public void discardListings(int memberId) {
+        copies.values().forEach(copy -> copy.discardListing(memberId));
+    }
+
     /** Called once per tick. */
     public void advanceCopies() {
         reportForks();

@@ -154,6 +154,13 @@ final class ShardCopy {
         deferredStep = this::startPage;
     }
 
+    /** A join logs ballots and positions from its listings, and the restarted {@code memberId} may have lost those in a rollback. */
+    void discardListing(int memberId) {
+        if (joinEpoch != 0 && listingsByMemberId.containsKey(memberId)) {
+            restartPage();
+        }
+    }
+
     /** Called for each new map. In a recovery, a page is listed and decided within one epoch. */
     void reviewEpoch() {
         if (recoveryEpoch != getRecoveryEpoch()) {

@@ -144,7 +144,7 @@ A release counts only the replies to the last comparison that its process has re
 `LostMapRulesTest` and `ShardEpochsTest` test the last four rules, and `LostHistoryCheckTest` tests the report of a former voter. Each has an accepted and a rejected case.
 
 Seeds 94002175 and 93000049 show [silent_joiner_brings_lost_history](bugs/silent_joiner_brings_lost_history.md), which is fixed only in part. They were not run again.
-Seed 98501645, with a loss on fd6dc122, shows its open part and still violates `progress`.
+Seed 98501645, with a loss on fd6dc122, violated `progress` through a part of it that is now fixed.
 
 Seed 94002708, with a loss on 4fc932f9, still violates `lost commit`, and is not decided. Restored voters committed, and a lost map then returned with a voter that had a longer log.
 The shorter side was reset for it. The product may be unable to avoid that, as in `both_map_branches_accept_commits`, but the checks permit no loss there.
@@ -178,7 +178,7 @@ A model that had written none of them read each change to the simulator or to an
 Four faulty variants of the product ran against these checks. `unsaved commit` found a release check that outlives its generation, and a promoted witness that skips its entries.
 The tests' own assertions found a trim on every stream notice, and a pin that never expires. The two narrowed rules were shown loose by invalid histories, not by a variant.
 
-With the narrowed rules, 1,400 seeds with a loss (400 from 98500000, and 1,000 from 98501000) had no `unsaved commit`. Seed 98501645 violates `progress`, also on 81f574bd. It is [silent_joiner_brings_lost_history](bugs/silent_joiner_brings_lost_history.md).
+With the narrowed rules, 1,400 seeds with a loss (400 from 98500000, and 1,000 from 98501000) had no `unsaved commit`. Seed 98501645 violated `progress`, also on 81f574bd. It was a part, now fixed, of [silent_joiner_brings_lost_history](bugs/silent_joiner_brings_lost_history.md).
 
 ## Wrong guesses
 

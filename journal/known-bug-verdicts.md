@@ -88,6 +88,9 @@ These were found after that reading, so their verdicts had no second reader.
 | [`silent_joiner_brings_lost_history`](bugs/silent_joiner_brings_lost_history.md) | Fix to try | Let a joiner discard its copy at a new generation, as a learner does |
 | [`recover_needs_lost_system_group`](bugs/recover_needs_lost_system_group.md) | Partial attempt | Forcing the map ended this wait, but could give one map two successors |
 | [`fetch_beside_expunge_closes_connection`](bugs/fetch_beside_expunge_closes_connection.md) | Fix to try | Pin the message's position for the response, or spool the message first |
+| [`forced_resync_exhausts_heap`](bugs/forced_resync_exhausts_heap.md) | Fix to try | Run one listing for each requester and shard, and charge the pages to the memory pool |
+| [`forced_start_waits_for_returned_joiner`](bugs/forced_start_waits_for_returned_joiner.md) | Fix to try | Give up a skipped joiner that answers, if the forced side cannot be rebuilt |
+| [`skipped_node_misses_its_removal`](bugs/skipped_node_misses_its_removal.md) | Fix to try | Answer a removed member's report of lost votes with the map that removes it, in a form that it admits |
 
 ## Limits and missing features that the README does not list
 

@@ -155,6 +155,17 @@ Seeds 94004349 (`unsaved commit`, on 4fc932f9) and 92001792 (`false data loss`, 
 
 Of 3,750 seeds with a loss on the commits between these fixes, 7 failed. Afterwards, 1,600 with a loss and 950 of the default mix had no failure; 400 and 200 of them ran on the last commit.
 
+These seeds fail with a loss on dab3dba1. Each was traced there, and no check was changed for them.
+
+| Seed | Violation | Verdict |
+|---|---|---|
+| 111003081 | `membership convergence` | A bug of the product: [forced_start_waits_for_returned_joiner](bugs/forced_start_waits_for_returned_joiner.md) |
+| 111002232 | `unsaved commit` of the system group | An error of the checks. A forced node continued that group without its rows, and the witness dropped position 3, which only its log had. The forced node had already saved that position's map. The rolled-back disk with the rows through position 2 was set aside 0.9 s later, which excused only what the disks could still rebuild |
+| 111003690 | `unsaved commit` of the system group | An error of the checks. After a rollback, three voters committed a map with a new generation at position 3. One got its earlier, longer history back 0.2 s later, and the other two were forced and took that. A later map gave the shard a new generation and reset token |
+
+Nodes deliberately save no copy of the system group, which only repeats the shard maps (`OverwrittenEntries.hasUserData`). The check still requires one, and excuses only particular orders of faults and discards.
+It visits the groups in the order of their ids, so in both runs the clients' groups had passed it. The audit of rows follows that check, and did not run.
+
 ## Second reading of the last changes
 
 A model that had written none of them read each change to the simulator or to an existing test since 9d580d6d.

@@ -91,6 +91,7 @@ These were found after that reading, so their verdicts had no second reader.
 | [`forced_resync_exhausts_heap`](bugs/forced_resync_exhausts_heap.md) | Fix to try | Run one listing for each requester and shard, and charge the pages to the memory pool |
 | [`forced_start_waits_for_returned_joiner`](bugs/forced_start_waits_for_returned_joiner.md) | Fix to try | Give up a skipped joiner that answers, if the forced side cannot be rebuilt |
 | [`skipped_node_misses_its_removal`](bugs/skipped_node_misses_its_removal.md) | Fix to try | Answer a removed member's report of lost votes with the map that removes it, in a form that it admits |
+| [`missing_shard_copy_sets_last_rows_aside`](bugs/missing_shard_copy_sets_last_rows_aside.md) | Fix to try | Keep the disk until its shards have an intact majority or it is forced, and join the moved shard again |
 
 ## Limits and missing features that the README does not list
 

@@ -22,6 +22,7 @@ import io.kopra.core.runtime.NodeRuntime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -35,6 +36,9 @@ public final class ReplicaSaver {
     /** Each holds a snapshot of the store, and its replica's entries that were on the heap. */
     private static final int MAX_BACKGROUND_SAVES = 16_384;
 
+    /** Each may wait for the timeout of one receiver, while the waiting snapshots prevent the cleaning of a full disk. */
+    private static final int MAX_BACKGROUND_RESTARTS = 4;
+
     private final NodeRuntime runtime;
     private final LocalVoter localVoter;
     private final BatchWriter batches;
@@ -45,6 +49,9 @@ public final class ReplicaSaver {
 
     /** Only the first one runs. */
     private final ArrayDeque<Save> backgroundSaves = new ArrayDeque<>();
+
+    /** Whether a background save has used all its restarts. Until the queue is empty, the others then get none. */
+    private boolean haveReceiversFailed;
 
     public ReplicaSaver(
             NodeRuntime runtime,
@@ -98,7 +105,7 @@ public final class ReplicaSaver {
             Replica replica, SavedCopyRecord.Builder record, boolean isReleased, Predicate<Boolean> onFinished) {
         boolean isRemote =
                 record.getCopy().getCause() == SavedCopy.Cause.FORK && runtime.isDiskFull() && transfers.isEnabled();
-        Save save = new Save(replica, record, isComplete -> {
+        Save save = new Save(replica, record, (_, isComplete) -> {
             boolean isKept = onFinished.test(isComplete);
             if (isRemote) {
                 transfers.finishUnstoredCopy(record.getCopy().getCopyId());
@@ -129,20 +136,30 @@ public final class ReplicaSaver {
 
     /**
      * Saves the replica as it is now, while the caller discards its data. No vote waits for the
-     * copy, so a crash or a full disk loses an incomplete one.
+     * copy, so a crash loses an incomplete one. If the disk is or becomes full, the copy goes to another node.
      */
     void saveInBackground(Replica replica, SavedCopy.Cause cause, SavedCopyRecord.Stage stage) {
         if (backgroundSaves.size() >= MAX_BACKGROUND_SAVES) {
             return;
         }
         SavedCopyRecord.Builder record = copies.startCopy(replica, cause, replica.getLastPosition());
-        backgroundSaves.add(new Save(replica, record, isComplete -> {
-            finishCopy(record, isComplete, stage);
+        Save save = new Save(replica, record, (finished, isComplete) -> {
+            if (finished.isRemote) {
+                transfers.finishUnstoredCopy(record.getCopy().getCopyId());
+            } else {
+                finishCopy(record, isComplete, stage);
+            }
             backgroundSaves.remove();
+            haveReceiversFailed = !backgroundSaves.isEmpty()
+                    && (haveReceiversFailed || (!isComplete && finished.remainingRestartCount == 0));
             if (!backgroundSaves.isEmpty()) {
                 batches.runAfterWrite(backgroundSaves.element()::saveNextPage);
             }
-        }));
+        });
+        save.remainingRestartCount = MAX_BACKGROUND_RESTARTS;
+        // The receiver cannot verify the shard for this node, so it retains an unconfirmed copy.
+        save.remoteStage = stage == SavedCopyRecord.Stage.UNCONFIRMED ? SavedCopyRecord.Stage.RETAINED : stage;
+        backgroundSaves.add(save);
         if (backgroundSaves.size() == 1) {
             batches.runAfterWrite(backgroundSaves.element()::saveNextPage);
         }
@@ -158,7 +175,7 @@ public final class ReplicaSaver {
 
     private final class Save {
         private final Replica replica;
-        private final Consumer<Boolean> onFinished;
+        private final BiConsumer<Save, Boolean> onFinished;
         private final SavedCopyRecord.Builder record;
         private final GroupState state;
         private final long commitPosition;
@@ -166,14 +183,19 @@ public final class ReplicaSaver {
         private final StoreSnapshot snapshot = runtime.environment().storage().acquireSnapshot();
         private final StoredEntries storedEntries;
         private final long firstHeapPosition;
-        private final ArrayDeque<Entry> heapEntries;
+        private final long firstPosition;
+        private final List<Entry> allHeapEntries;
+        private ArrayDeque<Entry> heapEntries;
         private long nextPosition;
         private boolean isReleased;
 
         /** The pages go to another node. */
         private boolean isRemote;
 
-        Save(Replica replica, SavedCopyRecord.Builder record, Consumer<Boolean> onFinished) {
+        private SavedCopyRecord.Stage remoteStage = SavedCopyRecord.Stage.REPORTED;
+        private int remainingRestartCount;
+
+        Save(Replica replica, SavedCopyRecord.Builder record, BiConsumer<Save, Boolean> onFinished) {
             this.replica = replica;
             this.record = record;
             this.onFinished = onFinished;
@@ -186,15 +208,18 @@ public final class ReplicaSaver {
                     : null;
             storedEntries = replica.getStoredEntries();
             long omittedPosition = replica.hasRows() ? commitPosition : replica.getStablePosition();
-            nextPosition = (isRejected ? replica.getLastPosition() : omittedPosition) + 1;
+            firstPosition = (isRejected ? replica.getLastPosition() : omittedPosition) + 1;
+            nextPosition = firstPosition;
             firstHeapPosition = Math.max(nextPosition, replica.getFirstHeapPosition());
-            heapEntries = new ArrayDeque<>(replica.copyEntriesFrom(firstHeapPosition));
+            allHeapEntries = replica.copyEntriesFrom(firstHeapPosition);
+            heapEntries = new ArrayDeque<>(allHeapEntries);
         }
 
         void saveNextPage() {
-            if ((runtime.isDiskFull() && !isRemote)
-                    || (!isReleased && localVoter.topology().findVoters(replica.getShard()) == null)) {
+            if (!isReleased && localVoter.topology().findVoters(replica.getShard()) == null) {
                 finishSave(false);
+            } else if (runtime.isDiskFull() && !isRemote) {
+                restartOrFailSave();
             } else if (rowScan != null && rowScan.hasNextPage()) {
                 rowScan.readPage(this::convertRows, entry -> addPage(commitPosition, List.of(entry)));
             } else if (nextPosition < firstHeapPosition) {
@@ -210,6 +235,26 @@ public final class ReplicaSaver {
             } else {
                 finishSave(true);
             }
+        }
+
+        /** Starts again with a new copy id, on another node if the disk is full. */
+        private void restartOrFailSave() {
+            if (remainingRestartCount == 0 || haveReceiversFailed || !transfers.isEnabled()) {
+                finishSave(false);
+                return;
+            }
+            remainingRestartCount--;
+            if (!isRemote && record.getCopy().getPageCount() > 0) {
+                copies.deleteCopy(record.build());
+            }
+            isRemote = runtime.isDiskFull();
+            record.clearByteCount().getCopyBuilder().clearPageCount().setCopyId(copies.drawCopyId());
+            if (rowScan != null) {
+                rowScan.restartScan();
+            }
+            nextPosition = firstPosition;
+            heapEntries = new ArrayDeque<>(allHeapEntries);
+            saveNextPage();
         }
 
         private Entry convertRows(List<Row> rows) {
@@ -236,11 +281,11 @@ public final class ReplicaSaver {
             boolean isLast = (rowScan == null || !rowScan.hasNextPage())
                     && nextPosition >= firstHeapPosition
                     && heapEntries.isEmpty();
-            transfers.sendUnstoredPage(record, page, isLast, isStored -> {
+            transfers.sendUnstoredPage(record, remoteStage, page, isLast, isStored -> {
                 if (isStored) {
                     saveNextPage();
                 } else {
-                    finishSave(false);
+                    restartOrFailSave();
                 }
             });
         }
@@ -253,7 +298,7 @@ public final class ReplicaSaver {
             if (rowScan != null) {
                 rowScan.close();
             }
-            onFinished.accept(isComplete);
+            onFinished.accept(this, isComplete);
         }
     }
 

@@ -106,17 +106,22 @@ public final class SavedCopyTransfers {
     }
 
     /**
-     * Sends the next page of a copy that this disk has no space for, and counts it in {@code record}. The receiver reports the copy
-     * after its last page. If {@code onReceipt} gets false, the copy has failed.
+     * Sends the next page of a copy that this disk has no space for, and counts it in {@code record}. The receiver puts the copy
+     * in {@code stage} after its last page. If {@code onReceipt} gets false, the copy has failed.
      */
-    void sendUnstoredPage(SavedCopyRecord.Builder record, SavedPage page, boolean isLast, Consumer<Boolean> onReceipt) {
+    void sendUnstoredPage(
+            SavedCopyRecord.Builder record,
+            SavedCopyRecord.Stage stage,
+            SavedPage page,
+            boolean isLast,
+            Consumer<Boolean> onReceipt) {
         Transfer transfer =
                 unstoredTransfersByCopyId.computeIfAbsent(record.getCopy().getCopyId(), _ -> new Transfer());
         transfer.pageIndex = record.getCopy().getPageCount();
         transfer.deadlineNanos = computeDeadlineNanos(RECEIPT_TIMEOUT_LEASES);
         transfer.onReceipt = onReceipt;
         record.getCopyBuilder().setPageCount(transfer.pageIndex + 1);
-        SavedCopyRecord.Builder sent = record.clone().setStage(SavedCopyRecord.Stage.REPORTED);
+        SavedCopyRecord.Builder sent = record.clone().setStage(stage);
         sent.getCopyBuilder().setPageCount(transfer.pageIndex + (isLast ? 1 : 2));
         if (transfer.pageIndex > 0 || trySelectReceiver(sent.build(), transfer)) {
             sendPart(

@@ -29,6 +29,11 @@ public final class RowScan implements AutoCloseable {
         return nextKey != null;
     }
 
+    /** Makes the first page the next one. */
+    public void restartScan() {
+        nextKey = ByteString.EMPTY;
+    }
+
     /** Applies {@code pageReader} to the next page on a worker. No other method may be called before {@code onResult}. */
     public <T> void readPage(Function<List<Row>, T> pageReader, Consumer<T> onResult) {
         Scan scan = Scan.newBuilder()

@@ -42,10 +42,7 @@ class UnequalForkScenarioTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void fullReplicaSavesItsRowsBeforeItSkips(boolean cutsPower) {
-        Runnable heal = forkGroup(List.of(B, A, C), 1, () -> {
-            forked.commitPlacement(GROUP_ID, B, List.of(B, C));
-            commitWrites(B, 2);
-        });
+        Runnable heal = forkAndDemoteShorterSide();
         if (cutsPower) {
             script.getMachine(A).cutPower().run();
         }
@@ -102,7 +99,6 @@ class UnequalForkScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "fork_of_unequal_logs_goes_unnoticed", failure = "is in a saved copy")
     void shorterSideIsSavedAlthoughItsDiskIsFull() {
         Runnable heal = forkGroup(List.of(B, C), 1, () -> commitWrites(B, 3));
         Runnable freeDisk = script.getHardware(A).fullDisk.addHold();
@@ -110,6 +106,49 @@ class UnequalForkScenarioTest {
         script.runFor(20 * LEASE_NANOS);
 
         freeDisk.run();
+
+        assertLostCommitsAreSaved(SavedCopy.Cause.UNVERIFIED_HISTORY);
+    }
+
+    @Test
+    void shorterSideIsSavedAlthoughItsDiskFillsDuringTheSave() {
+        forkAndDemoteShorterSide().run();
+        Runnable resumeWorkers = suspendSaveAfterSkip();
+        Runnable freeDisk = script.getHardware(A).fullDisk.addHold();
+        resumeWorkers.run();
+        script.runFor(20 * LEASE_NANOS);
+
+        freeDisk.run();
+
+        assertLostCommitsAreSaved(SavedCopy.Cause.UNVERIFIED_HISTORY);
+    }
+
+    @Test
+    void saveOfAFullDiskRestartsAfterAReceiptTimeout() {
+        Runnable heal = forkAndDemoteShorterSide();
+        List<Runnable> freeDisks = List.of(
+                script.getHardware(A).fullDisk.addHold(),
+                script.getHardware(B).fullDisk.addHold());
+        heal.run();
+        script.runUntil(() -> script.getCounter(A, "skips") > 0);
+        script.runFor(4 * LEASE_NANOS);
+
+        freeDisks.getLast().run();
+        script.runFor(20 * LEASE_NANOS);
+        freeDisks.getFirst().run();
+
+        assertLostCommitsAreSaved(SavedCopy.Cause.UNVERIFIED_HISTORY);
+    }
+
+    @Test
+    @KnownBug(name = "fork_of_unequal_logs_goes_unnoticed", failure = "is in a saved copy")
+    void shorterSideIsSavedAlthoughItsNodeCrashesAfterTheSkip() {
+        forkAndDemoteShorterSide().run();
+        Runnable resumeWorkers = suspendSaveAfterSkip();
+
+        Runnable restart = script.getMachine(A).killProcess();
+        resumeWorkers.run();
+        restart.run();
 
         assertLostCommitsAreSaved(SavedCopy.Cause.UNVERIFIED_HISTORY);
     }
@@ -167,6 +206,23 @@ class UnequalForkScenarioTest {
         healChunks.run();
         healGroup.run();
         assertLostCommitsAreSaved(SavedCopy.Cause.FORK);
+    }
+
+    /** A holds the shorter side as rows, and is a witness of the longer one. Returns the action that reconnects the sides. */
+    private Runnable forkAndDemoteShorterSide() {
+        return forkGroup(List.of(B, A, C), 1, () -> {
+            forked.commitPlacement(GROUP_ID, B, List.of(B, C));
+            commitWrites(B, 2);
+        });
+    }
+
+    /** Runs until A's skip is durable, while no worker reads its rows. Returns the action that resumes the workers. */
+    private Runnable suspendSaveAfterSkip() {
+        long skipCount = script.getCounter(A, "skips");
+        script.runUntil(() -> script.getCounter(A, "skips") > skipCount);
+        Runnable resumeWorkers = script.getHardware(A).hungWorkers.addHold();
+        script.runFor(LEASE_NANOS / 4);
+        return resumeWorkers;
     }
 
     /** Returns the action that reconnects the sides. */

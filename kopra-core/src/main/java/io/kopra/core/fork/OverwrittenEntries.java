@@ -50,6 +50,7 @@ public final class OverwrittenEntries {
 
     public OverwrittenEntries(
             NodeRuntime runtime,
+            io.kopra.core.replica.BatchWriter batches,
             LocalVoter localVoter,
             ReplicaLog replicaLog,
             ReplicaSaver saver,
@@ -61,10 +62,11 @@ public final class OverwrittenEntries {
         this.saver = saver;
         this.copies = copies;
         nextReviewNanos = runtime.getNowNanos();
-        suspects = new RollbackSuspects(runtime, localVoter, () -> replicaLog.countLaggingGroups() > 0);
+        suspects = new RollbackSuspects(runtime, batches, localVoter, () -> replicaLog.countLaggingGroups() > 0);
         peerRollbacks = new PeerRollbacks(runtime, topology, peerRecords);
         replicaLog.setOverwriteListener(this::saveEntries);
-        replicaLog.setSkipListener(this::saveBeforeSkip);
+        replicaLog.setSkipListener(this::admitSkip);
+        replicaLog.setSkipGuard(this::admitSkip);
         replicaLog.setRecoveryListener((replica, rowsPosition) -> {
             if (hasUserData(replica)) {
                 saver.saveGivenUpWrites(replica, rowsPosition);
@@ -91,16 +93,14 @@ public final class OverwrittenEntries {
     }
 
     /** If an outage began with the next entry, {@link HistoryPoints} has compared that entry's base. That is the usual case. */
-    private void saveBeforeSkip(Replica replica, GroupState laterState) {
-        if (!laterState.getOutagePositionsList().contains(replica.getCommitPosition() + 1)) {
-            saveIfVoterIsSuspect(replica);
-        }
+    private boolean admitSkip(Replica replica, GroupState laterState) {
+        return laterState.getOutagePositionsList().contains(replica.getCommitPosition() + 1) || admitDiscard(replica);
     }
 
     /** Called before {@code message} is handled. Its sender has compared the ids only if it is at the same position. */
-    public void saveBeforeTrim(Replica replica, ReplicaMessage message) {
+    public boolean admitTrim(Replica replica, ReplicaMessage message) {
         if (replica.hasRows() || replica.getStablePosition() == replica.getCommitPosition()) {
-            return;
+            return true;
         }
         long commitPosition = replica.getCommitPosition();
         long unverifiedPosition = switch (message) {
@@ -119,16 +119,26 @@ public final class OverwrittenEntries {
                         : 0;
             case Accepted _, Committed _, ControlMessage _ -> 0;
         };
-        if (unverifiedPosition > replica.getStablePosition()) {
-            saveIfVoterIsSuspect(replica);
-        }
+        return unverifiedPosition <= replica.getStablePosition() || admitDiscard(replica);
     }
 
-    private void saveIfVoterIsSuspect(Replica replica) {
+    private record SaveKey(String groupId, long commitPosition, long historyId) {}
+
+    private final java.util.Map<SaveKey, Boolean> isFinishedByKey = new java.util.HashMap<>();
+
+    private boolean admitDiscard(Replica replica) {
         if ((suspects.findSuspectSites(replica.getShard()) & ~replica.getState().getAbsentSites()) != 0
                 && hasUserData(replica)) {
-            saver.saveInBackground(replica, SavedCopy.Cause.UNVERIFIED_HISTORY, SavedCopyRecord.Stage.UNCONFIRMED);
+            SaveKey key = new SaveKey(replica.getGroupId(), replica.getCommitPosition(), replica.getState().getHistoryId());
+            if (!isFinishedByKey.containsKey(key) && saver.trySaveInBackground(replica, SavedCopy.Cause.UNVERIFIED_HISTORY, SavedCopyRecord.Stage.UNCONFIRMED, () -> {
+                isFinishedByKey.put(key, true);
+                runtime.timers().scheduleAfter(30 * runtime.intervals().leaseNanos(), () -> isFinishedByKey.remove(key));
+            })) {
+                isFinishedByKey.put(key, false);
+            }
+            return isFinishedByKey.getOrDefault(key, false);
         }
+        return true;
     }
 
     public void runTick() {

@@ -139,8 +139,12 @@ public final class ReplicaSaver {
      * copy, so a crash loses an incomplete one. If the disk is or becomes full, the copy goes to another node.
      */
     void saveInBackground(Replica replica, SavedCopy.Cause cause, SavedCopyRecord.Stage stage) {
+        trySaveInBackground(replica, cause, stage, () -> {});
+    }
+
+    boolean trySaveInBackground(Replica replica, SavedCopy.Cause cause, SavedCopyRecord.Stage stage, Runnable onFinished) {
         if (backgroundSaves.size() >= MAX_BACKGROUND_SAVES) {
-            return;
+            return false;
         }
         SavedCopyRecord.Builder record = copies.startCopy(replica, cause, replica.getLastPosition());
         Save save = new Save(replica, record, (finished, isComplete) -> {
@@ -150,6 +154,7 @@ public final class ReplicaSaver {
                 finishCopy(record, isComplete, stage);
             }
             backgroundSaves.remove();
+            onFinished.run();
             haveReceiversFailed = !backgroundSaves.isEmpty()
                     && (haveReceiversFailed || (!isComplete && finished.remainingRestartCount == 0));
             if (!backgroundSaves.isEmpty()) {
@@ -163,6 +168,7 @@ public final class ReplicaSaver {
         if (backgroundSaves.size() == 1) {
             batches.runAfterWrite(backgroundSaves.element()::saveNextPage);
         }
+        return true;
     }
 
     private void finishCopy(SavedCopyRecord.Builder record, boolean isKept, SavedCopyRecord.Stage stage) {

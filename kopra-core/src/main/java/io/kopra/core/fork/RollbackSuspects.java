@@ -43,7 +43,7 @@ final class RollbackSuspects {
     private long nextExtensionNanos;
     private boolean hasUnverifiedShards;
 
-    RollbackSuspects(NodeRuntime runtime, LocalVoter localVoter, BooleanSupplier hasLaggingGroups) {
+    RollbackSuspects(NodeRuntime runtime, io.kopra.core.replica.BatchWriter batches, LocalVoter localVoter, BooleanSupplier hasLaggingGroups) {
         this.hasLaggingGroups = hasLaggingGroups;
         this.runtime = runtime;
         topology = localVoter.topology();
@@ -54,6 +54,35 @@ final class RollbackSuspects {
         nextExtensionNanos = runtime.getNowNanos();
         if (localVoter.incarnation() > 1) {
             startReconnection();
+        }
+        this.batches = batches;
+        try (var snapshot = runtime.environment().storage().acquireSnapshot()) {
+            storedSites = java.util.Objects.requireNonNullElse(snapshot.getValue(io.kopra.core.environment.Table.METADATA, io.kopra.core.replica.StoreKeys.REBUILT_SITES), com.google.protobuf.ByteString.EMPTY);
+        }
+        for (int shard = 0; shard < storedSites.size(); shard++) {
+            for (int site = 0; site < topology.getSiteCount(); site++) {
+                if (SiteSets.contains(storedSites.byteAt(shard), site)) {
+                    rebuildWindowEndNanos.put(shard, site, computeWindowEndNanos());
+                }
+            }
+        }
+    }
+
+    private final io.kopra.core.replica.BatchWriter batches;
+    private com.google.protobuf.ByteString storedSites;
+
+    private void saveRebuiltSites() {
+        if (rebuildWindowEndNanos.isEmpty() || !runtime.clusterVersion().isAtLeast(io.kopra.core.model.ClusterVersions.RELEASE_0_7)) {
+            return;
+        }
+        byte[] sites = new byte[unverifiedTickCounts.length];
+        for (int shard = 0; shard < sites.length; shard++) {
+            sites[shard] = (byte) findRebuiltSites(shard);
+        }
+        var encoded = com.google.protobuf.ByteString.copyFrom(sites);
+        if (!encoded.equals(storedSites)) {
+            storedSites = encoded;
+            batches.saveMetadata(io.kopra.core.replica.StoreKeys.REBUILT_SITES, encoded);
         }
     }
 
@@ -110,6 +139,7 @@ final class RollbackSuspects {
             recordAnswers();
         }
         extendWindowsIfLagging();
+        saveRebuiltSites();
     }
 
     /** A window that has ended stays closed, since a later lag has another cause. */

@@ -301,7 +301,7 @@ final class Roles {
                 new ChecksumResponder(runtime, groupMessenger, replicas, replicaLog, learner, rejectedRows),
                 new UploadCollector(runtime, localVoter, replicas, valueIndexer, this::submitCall));
         forkResolver = new ForkResolver(runtime, groupMessenger, replicaLog, learner, saver, scrubber::recordFork);
-        overwrittenEntries = new OverwrittenEntries(runtime, localVoter, replicaLog, saver, savedCopies, peerRecords);
+        overwrittenEntries = new OverwrittenEntries(runtime, batches, localVoter, replicaLog, saver, savedCopies, peerRecords);
         erasureBarrier = new ErasureBarrier(runtime, groupMessenger, replicas, retention, savedCopies);
         erasureResponder = new ErasureResponder(runtime, groupMessenger, batches, learner, retention);
         erasureSweeper = new ErasureSweeper(runtime, replicas, this::submitCall);
@@ -393,7 +393,9 @@ final class Roles {
         if (!forkResolver.admitMessage(replica, site, message)) {
             return;
         }
-        overwrittenEntries.saveBeforeTrim(replica, message);
+        if (!overwrittenEntries.admitTrim(replica, message)) {
+            return;
+        }
         switch (message) {
             case Accept accept -> acceptor.handleAccept(replica, accept);
             case Accepted accepted -> {

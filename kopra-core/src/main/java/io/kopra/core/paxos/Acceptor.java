@@ -185,7 +185,8 @@ public final class Acceptor {
         if (stableState != null
                 && !replica.hasRows()
                 && position > replica.getLastPosition()
-                && replica.findRowSourceSite(localVoter.getVoters(replica).getWritableSites(false)) < 0) {
+                && replica.findRowSourceSite(localVoter.getVoters(replica).getWritableSites(false)) < 0
+                && replicaLog.admitSkip(replica, GroupRecord.newBuilder().setSkip(Skip.newBuilder().setPosition(position).setState(stableState)).build())) {
             runtime.countEvent(EventCounts.Event.SKIPS);
             replicaLog.logRecord(
                     replica,

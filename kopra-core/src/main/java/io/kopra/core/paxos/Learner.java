@@ -375,13 +375,18 @@ public final class Learner {
         // The sender's promise is at least the ballot that chose these entries. It deposes a leader that missed them.
         GroupRecord.Builder record = GroupRecord.newBuilder().setPromisedBallot(learn.getPromisedBallot());
         if (lastSkipped > commitPosition) {
-            runtime.countEvent(EventCounts.Event.SKIPS);
-            lostRows.clearFailures(replica);
             record.setDropsRows(replica.hasRows() && commitPosition > 0)
                     .setSkip(Skip.newBuilder().setPosition(lastSkipped).setState(learn.getState()));
         }
         int knownCount = (int) Math.max(0, commitPosition - lastSkipped);
         record.addAllLearnedEntries(learn.getEntriesList().subList(knownCount, learn.getEntriesCount()));
+        if (record.hasSkip()) {
+            if (!replicaLog.admitSkip(replica, record.build())) {
+                return;
+            }
+            runtime.countEvent(EventCounts.Event.SKIPS);
+            lostRows.clearFailures(replica);
+        }
         runtime.events().countEvents(EventCounts.Event.LEARNED_ENTRIES, record.getLearnedEntriesCount());
         replicaLog.logRecord(replica, record);
         retention.logProgress(replica, 0, learn.getStablePosition());

@@ -111,6 +111,20 @@ public final class ReplicaLog {
         }
     }
 
+    private java.util.function.BiPredicate<Replica, GroupState> skipGuard = (_, _) -> true;
+
+    public void setSkipGuard(java.util.function.BiPredicate<Replica, GroupState> guard) {
+        skipGuard = guard;
+    }
+
+    /** Returns false if {@code record} discards data whose copy is not yet durable. */
+    public boolean admitSkip(Replica replica, GroupRecord record) {
+        GroupState laterState = record.getSkip().getState();
+        return !replica.skipsWithoutProof(record)
+                || HistoryPoints.hasLaterRecovery(laterState, replica.getState())
+                || skipGuard.test(replica, laterState);
+    }
+
     /** Every skip passes here, so this decides whether the rows and entries that it discards may be the last copy. */
     private void applyRecord(Replica replica, GroupRecord record) {
         GroupState laterState = record.getSkip().getState();

@@ -21,6 +21,7 @@ public final class StoreKeys {
     public static final ByteString SHARD_MAP = ByteString.copyFromUtf8("m");
     public static final ByteString SHARD_TERMS = ByteString.copyFromUtf8("t");
     public static final ByteString MAP_FALLBACK = ByteString.copyFromUtf8("f");
+    public static final ByteString REBUILT_SITES = ByteString.copyFromUtf8("R");
     public static final ByteString SCRUB_RECORD = ByteString.copyFromUtf8("v");
     public static final ByteString EMPTIED_GROUP_COUNT = ByteString.copyFromUtf8("e");
 

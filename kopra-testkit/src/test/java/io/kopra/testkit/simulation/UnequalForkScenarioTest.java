@@ -141,7 +141,6 @@ class UnequalForkScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "fork_of_unequal_logs_goes_unnoticed", failure = "is in a saved copy")
     void shorterSideIsSavedAlthoughItsNodeCrashesAfterTheSkip() {
         forkAndDemoteShorterSide().run();
         Runnable resumeWorkers = suspendSaveAfterSkip();
@@ -149,6 +148,23 @@ class UnequalForkScenarioTest {
         Runnable restart = script.getMachine(A).killProcess();
         resumeWorkers.run();
         restart.run();
+
+        assertLostCommitsAreSaved(SavedCopy.Cause.UNVERIFIED_HISTORY);
+    }
+
+    @Test
+    void shorterSideIsSavedAlthoughItsNodeRestartsAfterTheRebuild() {
+        Runnable heal = forkGroup(List.of(B, C), 1, () -> commitWrites(B, 3));
+        Runnable healGroup = script.dropMessages(
+                sent -> sent.body().groupId().equals(GROUP_ID) && (sent.senderSite() == A || sent.receiverSite() == A));
+        heal.run();
+        script.runFor(5 * LEASE_NANOS);
+        script.awaitSettledMembers();
+        script.getMachine(A).killProcess().run();
+        script.runFor(10 * LEASE_NANOS);
+
+        healGroup.run();
+        commitWrites(B, 1);
 
         assertLostCommitsAreSaved(SavedCopy.Cause.UNVERIFIED_HISTORY);
     }

@@ -66,6 +66,7 @@ public record DirectSender(NodeRuntime runtime, int memberId) {
                 .setClusterId(shardMap.getClusterId())
                 .setSenderMemberId(memberId)
                 .setSenderAddress(runtime.settings().address())
+                .setLayoutHash(shardMap.getBranchId() == 0 && shardMap.getVersion() > 0 ? io.kopra.core.model.MapBranches.hashLayout(shardMap) : 0)
                 .setShardMapVersion(shardMap.getVersion())
                 .setShardMapBranchId(shardMap.getBranchId());
     }

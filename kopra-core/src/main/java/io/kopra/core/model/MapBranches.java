@@ -57,7 +57,7 @@ public final class MapBranches {
     }
 
     /** Hashes the fields on which stored data relies. Members request the others again if a map undoes them. */
-    static long hashLayout(ShardMap shardMap) {
+    public static long hashLayout(ShardMap shardMap) {
         ShardMap.Builder layout = ShardMap.newBuilder().setRecoveryMemberId(shardMap.getRecoveryMemberId());
         layout.getBackupBuilder()
                 .setGeneration(shardMap.getBackup().getGeneration())
@@ -109,6 +109,9 @@ public final class MapBranches {
     /** Data format 6 puts the maps of all branches in branch 0. Within a real branch, {@code last_member_id} never falls. */
     private static boolean contradictEachOther(MapBranch first, MapBranch second) {
         int memberIdOrder = Integer.signum(first.getLastMemberId() - second.getLastMemberId());
+        if (!Boolean.getBoolean("omitsRule") && first.getBranchId() == 0 && first.getLastVersion() == second.getLastVersion() && first.getLayoutHash() != second.getLayoutHash()) {
+            return true;
+        }
         return first.getBranchId() == 0
                 && memberIdOrder != 0
                 && memberIdOrder != Long.signum(first.getLastVersion() - second.getLastVersion());

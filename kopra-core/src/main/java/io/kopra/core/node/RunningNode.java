@@ -371,6 +371,9 @@ final class RunningNode implements Membership.Host {
             messenger.relayFrame(frame);
             return;
         }
+        if (AttachedMaps.hasOtherLayout(frame, getShardMap())) {
+            adoptShardMap(io.kopra.core.model.ProvisionalMaps.supersedeMap(getShardMap(), getShardMap()));
+        }
         ShardMap received = AttachedMaps.findUnknownMap(frame, getShardMap());
         if (received != null && rollbackGuard.admitShardMap(frame)) {
             ShardMap selected = frame.getIsMapActive()

@@ -16,6 +16,11 @@ public final class AttachedMaps {
         return MapBranches.descendsFrom(knownMap, frame.getShardMapBranchId(), frame.getShardMapVersion());
     }
 
+    public static boolean hasOtherLayout(Frame frame, ShardMap knownMap) {
+        return !Boolean.getBoolean("omitsHash") && frame.getLayoutHash() != 0 && knownMap.getBranchId() == 0 && frame.getShardMapVersion() == knownMap.getVersion()
+                && frame.getLayoutHash() != MapBranches.hashLayout(knownMap);
+    }
+
     /** The other branch may descend from {@code knownMap}, which only its map can show. */
     public static boolean isFromOtherBranch(Frame frame, ShardMap knownMap) {
         return frame.getShardMapBranchId() != knownMap.getBranchId() && !isFromAncestor(frame, knownMap);

@@ -119,6 +119,14 @@ class MapConflictsTest {
     }
 
     @Test
+    void provisionalMapOfFormat6DescendsFromItsBase() {
+        ShardMap.Builder stored = FIRST_MAP.toBuilder().setProvisionalBaseVersion(1).setVersion(1L << 40);
+        stored.getMembersBuilder(0).setState(io.kopra.api.proto.MemberState.ABSENT);
+        assertThat(MapConflicts.haveConflict(FIRST_MAP, MapBranches.migrateMap(stored.build()))).isFalse();
+        assertThat(MapConflicts.selectMap(FIRST_MAP, MapBranches.migrateMap(stored.build()))).isEqualTo(MapBranches.migrateMap(stored.build()));
+    }
+
+    @Test
     void provisionalMapOfFormat6LosesToALaterConfirmedMap() {
         ShardMap.Builder stored = FIRST_MAP.toBuilder().setProvisionalBaseVersion(1);
         ShardMap earlier = MapBranches.migrateMap(stored.setVersion(1L << 40).build());

@@ -135,6 +135,46 @@ class MapConflictScenarioTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 0", "false, 10", "true, 10"})
+    void equalVersionsOfFormat6Conflict(boolean cutsPower, int delayLeases) {
+        Machine odd = otherMachines.get(C);
+        ShardMap base = fetchMap(odd);
+        Runnable heal = script.addRule(LinkRule.isolateMachines(List.of(odd)));
+        ShardMap.Builder other = base.toBuilder();
+        assertThat(script.changeMembership(getIndex(systemMachines.get(C)),
+                MembershipChange.newBuilder().setDrain(otherMachines.get(A).getName()))).isNull();
+        script.runFor(30 * LEASE_NANOS);
+        ShardMap main = fetchMap(systemMachines.get(A));
+        other.setVersion(main.getVersion());
+        // The other branch has given a shard of site b to the site's other node.
+        int shard = IntStream.range(0, base.getShardsCount()).filter(index -> base.getShards(index).getMemberIds(C) == odd.getData().getMemberId()).findFirst().orElseThrow();
+        other.getShardsBuilder(shard).setEpoch(main.getVersion()).setMemberIds(B, systemMachines.get(B).getData().getMemberId());
+        List<Machine> machines = script.cluster.getMachines();
+        odd.deliverFrame(io.kopra.core.proto.Frame.newBuilder()
+                .setFormatVersion(io.kopra.core.environment.Network.PROTOCOL_VERSION)
+                .setSenderRunId(1).setClusterId(base.getClusterId()).setShardMapVersion(main.getVersion())
+                .setSenderAddress(systemMachines.get(A).createMember().getAddress())
+                .setShardMap(io.kopra.core.wire.MapEncoding.encodeMap(other.build())).build());
+        script.runFor(LEASE_NANOS);
+        assertThat(fetchMap(odd)).isEqualTo(other.build());
+        assertThat(main.getBranchId()).isZero();
+        List<Runnable> restarts = machines.stream().map(machine -> cutsPower ? machine.cutPower() : machine.killProcess()).toList();
+        heal.run();
+        IntStream.range(0, machines.size()).filter(index -> machines.get(index) != odd).forEach(index -> restarts.get(index).run());
+        script.runFor(delayLeases * LEASE_NANOS);
+        if (delayLeases > 0 && Boolean.getBoolean("commitsMap")) {
+            assertThat(script.changeMembership(getIndex(systemMachines.get(C)), MembershipChange.newBuilder().setDrain(otherMachines.get(B).getName()))).isNull();
+            script.runFor(LEASE_NANOS);
+        }
+        restarts.get(getIndex(odd)).run();
+        script.runFor(20 * LEASE_NANOS);
+        System.out.printf("RESULT cutsPower=%s delay=%d mainVersion=%d now=%d/%x odd=%d/%x conflicts=%s oddState=%s keepsLayout=%s%n", cutsPower, delayLeases, main.getVersion(),
+                fetchMap(systemMachines.get(A)).getVersion(), fetchMap(systemMachines.get(A)).getBranchId(), fetchMap(odd).getVersion(), fetchMap(odd).getBranchId(),
+                getStatus(systemMachines.get(A)).getConflictingMapAddressesList(), getStatus(odd).getState(), fetchMap(odd).getShards(shard).getMemberIdsList().equals(other.getShards(shard).getMemberIdsList()));
+        assertThat(getStatus(systemMachines.get(A)).getConflictingMapAddressesList()).isNotEmpty();
+    }
+
     @Test
     void onlyOneSideOfAConflictCommitsOnceTheSidesHaveMet() {
         String groupId =

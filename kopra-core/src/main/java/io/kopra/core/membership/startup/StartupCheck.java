@@ -353,6 +353,9 @@ public final class StartupCheck {
         if (!isForThisNode(frame)) {
             return;
         }
+        if (!isFinished && AttachedMaps.hasOtherLayout(frame, shardMap)) {
+            adoptShardMap(io.kopra.core.model.ProvisionalMaps.supersedeMap(shardMap, shardMap));
+        }
         ShardMap received = AttachedMaps.findUnknownMap(frame, shardMap);
         if (received != null && !isFinished) {
             adoptShardMap(

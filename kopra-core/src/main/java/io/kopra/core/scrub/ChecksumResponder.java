@@ -17,7 +17,6 @@ import io.kopra.core.replica.RowScan;
 import io.kopra.core.runtime.NodeRuntime;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /** A voter's side of a comparison: it computes the checksum of its rows when they are at the queried position. */
 public final class ChecksumResponder {
@@ -98,7 +97,7 @@ public final class ChecksumResponder {
         private final Query query;
         private final ScrubMessage.Builder reply;
         private final RowScan scan;
-        private final CRC32C checksum = new CRC32C();
+        private long digest;
         private long reportedNanos = runtime.getNowNanos();
 
         ChecksumScan(Replica replica, Query query, ScrubMessage.Builder reply) {
@@ -113,13 +112,16 @@ public final class ChecksumResponder {
         }
 
         private long addRows(List<Row> rows) {
-            rows.forEach(row -> checksum.update(row.toByteArray()));
-            return checksum.getValue();
+            rows.forEach(row -> digest += io.kopra.core.replica.RowDigests.hashRow(row.getKey(), row.getValue()));
+            return digest;
         }
 
         private void finishPage(long checksumValue) {
             if (!scan.hasNextPage()) {
                 scan.close();
+                if (Boolean.getBoolean("logsDigests")) {
+                    System.out.println("DIGEST matches=" + (checksumValue == reply.getState().getRowDigest()));
+                }
                 sendReply(replica, query, reply.setChecksum(checksumValue));
                 return;
             }

@@ -480,6 +480,7 @@ public final class Scrubber {
         return comparison.checksumsBySite.values().stream()
                 .filter(answer -> 2 * SiteSets.countSites(comparison.selectAgreeingSites(answer)) > answerCount)
                 .findFirst()
+                .or(() -> comparison.checksumsBySite.values().stream().filter(answer -> answer.getChecksum() == answer.getState().getRowDigest()).findFirst())
                 .or(() -> Optional.ofNullable(comparison.checksumsBySite.get(topology.getSite()))
                         .filter(own -> hasAllChecksums(comparison, own) || isCompleteFork(comparison, own)))
                 // Demoted sites drop their rows by themselves, so they must not hold the only copies.

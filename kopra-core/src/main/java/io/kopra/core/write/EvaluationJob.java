@@ -184,6 +184,10 @@ final class EvaluationJob {
                     input.call(), (hasStartedWithPermit ? 2 : 1) * meteredRows.getRefusedBytes(), hasStartedWithPermit);
             throw exception;
         }
+        if (evaluation instanceof Evaluation.Append(Response response, ByteString effects, GroupState state)) {
+            evaluation = new Evaluation.Append(response, effects, state.toBuilder()
+                    .setRowDigest(logEnd.state().getRowDigest() + io.kopra.core.replica.RowDigests.computeChange(rows, effects)).build());
+        }
         return switch (evaluation) {
             case Evaluation.Append(Response response, ByteString effects, GroupState state) ->
                 new Result(

@@ -41,7 +41,6 @@ class KnownRecoveryScenarioTest {
     }
 
     @Test
-    @KnownBug(name = "scrubber_keeps_leaders_corrupt_rows", failure = "only 1 voters hold rows")
     void scrubberKeepsTheIntactOneOfTwoReplicas() {
         corruptLeader();
 
@@ -88,6 +87,11 @@ class KnownRecoveryScenarioTest {
         assertThat(ShardRecords.getVoterId(moves.getShard(), A))
                 .as("the voter of the joining site")
                 .isPositive();
+    }
+
+    private io.kopra.api.proto.Response commitMutation(io.kopra.api.proto.Mutation.Builder mutation) {
+        Request.Builder request = script.createWrite(GROUP_ID).toBuilder();
+        throw new UnsupportedOperationException(request.toString());
     }
 
     private void startCluster() {

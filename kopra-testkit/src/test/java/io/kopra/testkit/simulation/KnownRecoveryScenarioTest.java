@@ -89,9 +89,56 @@ class KnownRecoveryScenarioTest {
                 .isPositive();
     }
 
-    private io.kopra.api.proto.Response commitMutation(io.kopra.api.proto.Mutation.Builder mutation) {
-        Request.Builder request = script.createWrite(GROUP_ID).toBuilder();
-        throw new UnsupportedOperationException(request.toString());
+    private static final ByteString KEY = ByteString.copyFromUtf8("key");
+
+    private static ByteString addChecksum(String text) {
+        ByteString value = ByteString.copyFromUtf8(text);
+        return value.concat(com.google.protobuf.UnsafeByteOperations.unsafeWrap(com.google.common.hash.Hashing.crc32c().hashBytes(KEY.concat(value).toByteArray()).asBytes()));
+    }
+
+    private io.kopra.api.proto.CommitRequest.Builder createCommit() {
+        return script.testbed.client().createCommit(script.testbed.registry().allocateId());
+    }
+
+    private void putValue(ByteString value) {
+        var commit = createCommit();
+        commit.getWritesBuilder().addMutationsBuilder().getPutBuilder().setKey(KEY).setValue(value);
+        script.awaitSuccesses(List.of(script.execute(A, script.createRequest(GROUP_ID).setCommit(commit).build())));
+        script.runFor(LEASE_NANOS / 2);
+    }
+
+    private void corruptValue(ByteString value) {
+        int shard = Shards.computeShard(GROUP_ID, moves.getLatestMap().getShardsCount());
+        script.getHardware(A).store.putRow(StoreKeys.createGroupKey(shard, GROUP_ID).concat(RowSpace.USER.encodeKey(KEY)), value);
+        script.testbed.checker().recordAlteredRows(script.getMachine(A), GROUP_ID);
+        script.commitWrite(A);
+        script.runFor(LEASE_NANOS / 2);
+    }
+
+    private String readValue(int site) {
+        Request.Builder read = script.createRequest(GROUP_ID);
+        read.getReadBuilder().setConsistency(Consistency.SNAPSHOT).addQueriesBuilder().setGet(KEY);
+        ByteString stored = script.submit(site, read.build()).awaitResponse().getResults(0).getValue();
+        String text = stored.substring(0, Math.max(0, stored.size() - 4)).toStringUtf8();
+        return addChecksum(text).equals(stored) ? "accepted " + text : "refused";
+    }
+
+    @org.junit.jupiter.params.ParameterizedTest
+    @org.junit.jupiter.params.provider.ValueSource(strings = {"changed", "earlier", "overwritten"})
+    void probeChecksums(String kind) {
+        startCluster();
+        putValue(addChecksum("old"));
+        putValue(addChecksum("new"));
+        corruptValue(kind.equals("earlier") ? addChecksum("old") : ByteString.copyFromUtf8("naw").concat(addChecksum("new").substring(3)));
+        System.out.println("RESULT " + kind + " read=" + readValue(A));
+        if (kind.equals("overwritten")) {
+            putValue(addChecksum("last"));
+            script.runFor(3 * SCRUB_INTERVAL.toNanos());
+            System.out.println("RESULT scrubbed equal replicas");
+            corruptValue(addChecksum("wrong"));
+        }
+        script.runFor(3 * SCRUB_INTERVAL.toNanos());
+        System.out.println("RESULT " + kind + " after scrub at B=" + readValue(B));
     }
 
     private void startCluster() {

@@ -67,6 +67,7 @@ public final class ErasureSweeper {
     private final NodeRuntime runtime;
     private final ReplicaCache replicas;
     private final BiConsumer<Call, Consumer<Response>> callSubmitter;
+    private final IdleIdSweeper idleIdSweeper;
     private long nextSweepNanos;
 
     public ErasureSweeper(
@@ -74,11 +75,13 @@ public final class ErasureSweeper {
         this.runtime = runtime;
         this.replicas = replicas;
         this.callSubmitter = callSubmitter;
+        idleIdSweeper = new IdleIdSweeper(runtime, replicas, callSubmitter);
         scheduleSweep();
     }
 
     /** Starts the periodic sweep of deleted groups if it is due. The next sweep repeats what has failed. */
     public void runTick() {
+        idleIdSweeper.runTick();
         if (runtime.getNowNanos() >= nextSweepNanos) {
             nextSweepNanos = Long.MAX_VALUE;
             new GroupPass(

@@ -25,6 +25,9 @@ final class ErasureSteps {
     private ErasureSteps() {}
 
     static Evaluation eraseResults(ResultErasure step, EntryBuilder entry) {
+        if (step.hasIdleHistoryId()) {
+            return IdleIds.expireIds(step.getIdleHistoryId(), entry);
+        }
         if (entry.getState().getCut().getEpoch() != 0) {
             return new Evaluation.Answer(entry.getContext()
                     .createResponse()

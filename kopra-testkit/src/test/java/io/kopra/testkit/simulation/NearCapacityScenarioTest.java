@@ -138,9 +138,11 @@ class NearCapacityScenarioTest {
             responses.add(script.submit(site, script.createWrite(groupIds.get(index % groupIds.size()), createPut())));
             script.runFor(LEASE_NANOS / WRITES_PER_LEASE);
         }
-        return responses.stream()
-                .filter(response -> response.awaitResponse().hasError())
-                .count();
+        List<String> errors = responses.stream().map(PendingResponse::awaitResponse).filter(response -> response.hasError()).map(response -> response.getError().getCode().name()).toList();
+        System.out.println("MEASURE writes=" + responses.size() + " failed=" + errors.size() + " " + new java.util.TreeSet<>(errors) + " shed="
+                + script.cluster.getMachines().stream().map(machine -> machine.getStatus().getShedShardCount()).toList() + " standby="
+                + script.cluster.getMachines().stream().map(machine -> machine.getStatus().getStandbyShardCount()).toList());
+        return errors.size();
     }
 
     private Action createPut() {

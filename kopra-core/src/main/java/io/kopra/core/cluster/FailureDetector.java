@@ -59,6 +59,17 @@ public final class FailureDetector {
         }
     }
 
+    private java.util.function.BooleanSupplier isBusy = () -> false;
+
+    public void setBusyCheck(java.util.function.BooleanSupplier isBusy) {
+        this.isBusy = isBusy;
+    }
+
+    /** While the cluster is busy, standbys and takeovers wait longer for a silent node. */
+    private long getSuspicionNanos() {
+        return runtime.intervals().getSuspicionNanos() * (isBusy.getAsBoolean() ? Integer.getInteger("suspicionFactor", 1) : 1);
+    }
+
     public Standby getStandby() {
         return standby;
     }
@@ -182,7 +193,7 @@ public final class FailureDetector {
 
     private void updateSuspicions(long nowNanos) {
         Intervals intervals = runtime.intervals();
-        if (nowNanos - lastCheckNanos > intervals.getSuspicionNanos()) {
+        if (nowNanos - lastCheckNanos > getSuspicionNanos()) {
             healthySinceNanos = nowNanos; // This process was paused, so its peers suspect it.
             standby.startStandby();
         }
@@ -196,7 +207,7 @@ public final class FailureDetector {
             voterSets = topology.listVoterSets();
         }
         // Silence alone decides here. If reports counted, nodes that report each other unhealthy would never recover.
-        Predicate<Peer> isReachable = peer -> nowNanos - peer.lastReplyNanos <= intervals.getSuspicionNanos();
+        Predicate<Peer> isReachable = peer -> nowNanos - peer.lastReplyNanos <= getSuspicionNanos();
         boolean hasMajority = voterSets.isEmpty()
                 || voterSets.stream()
                         .anyMatch(
@@ -219,14 +230,14 @@ public final class FailureDetector {
         Intervals intervals = runtime.intervals();
         peer.lastFrameNanos = peer.hasSentFrame ? nowNanos : peer.lastFrameNanos;
         peer.hasSentFrame = false;
-        peer.isDisconnected = nowNanos - peer.lastFrameNanos > intervals.getSuspicionNanos();
+        peer.isDisconnected = nowNanos - peer.lastFrameNanos > getSuspicionNanos();
         if (peer.isDisconnected) {
             // When it returns, its first reply may arrive before its first heartbeat.
             peer.standbyShardCount = topology.getShardMap().getShardsCount();
         }
         peer.isLinked = nowNanos - peer.lastDirectReplyNanos <= intervals.getLinkTimeoutNanos();
         peer.isResponsive = nowNanos - peer.lastReplyNanos <= intervals.getLinkTimeoutNanos();
-        boolean hasTimedOut = nowNanos - peer.lastReplyNanos > intervals.getSuspicionNanos();
+        boolean hasTimedOut = nowNanos - peer.lastReplyNanos > getSuspicionNanos();
         peer.isSuspected = hasTimedOut || !peer.lastHeartbeat.getIsHealthy();
         peer.storageStall = hasTimedOut ? StorageStall.STORAGE_STALL_NONE : peer.lastHeartbeat.getStorageStall();
         if (!peer.isSuspected) {
@@ -270,7 +281,7 @@ public final class FailureDetector {
         long nowNanos = runtime.getNowNanos();
         long roundTripNanos = nowNanos - reply.getSentNanos();
         if (reply.getIncarnation() != incarnation
-                || roundTripNanos > runtime.intervals().getSuspicionNanos()) {
+                || roundTripNanos > getSuspicionNanos()) {
             return;
         }
         peer.lastReplyNanos = nowNanos;

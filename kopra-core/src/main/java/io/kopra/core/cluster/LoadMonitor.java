@@ -158,6 +158,12 @@ public final class LoadMonitor {
         }
     }
 
+    /** Returns whether this node or a peer lacks the idle time for a handover. */
+    public boolean isClusterBusy() {
+        return java.util.stream.Stream.concat(java.util.stream.Stream.of(ownReport), topology.getPeers().stream().map(this::getReport))
+                .anyMatch(report -> report.getIsSaturated() || report.getIsBacklogged() || report.getLoopCpuPercent() >= 60);
+    }
+
     public LoadReport getOwnReport() {
         return ownReport;
     }

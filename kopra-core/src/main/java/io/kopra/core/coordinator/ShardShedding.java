@@ -195,6 +195,9 @@ public final class ShardShedding {
         if (monitor.countLateTicks(2) == 0) {
             return false;
         }
+        if (Boolean.getBoolean("postponesShedding") && monitor.isClusterBusy()) {
+            return false;
+        }
         // A saturated node's CPU use understates its load.
         int unreportedCpuPercent = Integer.bitCount(blockTicks & ((1 << REPORT_DELAY_TICKS) - 1))
                 * own.getLoopCpuPercent()
@@ -204,6 +207,7 @@ public final class ShardShedding {
                 .filter(run -> !shedShards.get(run.firstShard()) && findReceiver(run) >= 0)
                 .filter(run -> getReceiverReport(run).getLoopCpuPercent() + unreportedCpuPercent
                         < Successors.MAX_RECEIVER_CPU_PERCENT)
+                .filter(run -> fitsIdleTime(own, getReceiverReport(run)))
                 .sorted(Comparator.comparingInt(run -> getReceiverReport(run).getLoopCpuPercent()))
                 .toList();
         List<ShardRun> slowRuns = candidates.stream()
@@ -224,6 +228,15 @@ public final class ShardShedding {
             return true;
         }
         return false;
+    }
+
+    /** Charges the next block and the unreported ones to the receiver, at the cost of a whole loop for all of this node's shards. */
+    private boolean fitsIdleTime(LoadReport own, LoadReport receiver) {
+        int blockCount = 1 + monitor.getSkippedTickCount() + Integer.bitCount(blockTicks & ((1 << REPORT_DELAY_TICKS) - 1));
+        int shardCount = blockCount * Math.ceilDiv(votingShardCount, BLOCK_COUNT);
+        int loadPercent = Math.max(own.getLoopCpuPercent(), Integer.getInteger("fullLoadPercent", 100));
+        return !Boolean.getBoolean("limitsShedding")
+                || receiver.getLoopCpuPercent() + loadPercent * shardCount / votingShardCount < Successors.MAX_RECEIVER_CPU_PERCENT;
     }
 
     /** A shed request costs more, so moving it between two such nodes adds to the overload. */

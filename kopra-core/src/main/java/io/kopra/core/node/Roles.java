@@ -317,6 +317,7 @@ final class Roles {
         promotion = new ReaderPromotion(runtime, localVoter, leaderChoice, placementPolicy, this::submitCall);
         fullDiskBypass = new FullDiskBypass(runtime, localVoter, replicas, retention, this::submitCall);
         standby = detector.getStandby();
+        detector.setBusyCheck(loadMonitor::isClusterBusy);
         ObjLongConsumer<Replica> entryRetirer = (replica, stablePosition) -> {
             StableNotice notice = new StableNotice(replica.getGroupId(), stablePosition, 0, null);
             if (forkResolver.admitStreamNotice(replica, notice)) {

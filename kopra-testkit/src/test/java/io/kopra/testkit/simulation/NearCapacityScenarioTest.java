@@ -109,6 +109,8 @@ class NearCapacityScenarioTest {
     private void chargeCpuRepeatedly(int site) {
         suspendRepeatedly(script.getHardware(site).pause, () -> {
             long busyNanos = (long) (unchargedBytes[site] * nanosPerByte[site]);
+            // A throttled node reports only the CPU time that it got.
+            script.getHardware(site).clock.addCpuTime((long) (unchargedBytes[site] * nanosPerByte[SITE_COUNT - 1]));
             unchargedBytes[site] = 0;
             return busyNanos;
         });

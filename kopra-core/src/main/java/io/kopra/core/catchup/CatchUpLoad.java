@@ -73,7 +73,7 @@ final class CatchUpLoad {
 
     /** Returns whether the lag is about to cause resends, change lists and fetches, which would sustain it. */
     boolean needsStandby() {
-        return !(Integer.getInteger("suspicionFactor", 1) > 1 && loadMonitor.isClusterBusy()) && risingLagTickCount >= MIN_RISING_LAG_TICKS
+        return !(Boolean.getBoolean("postponesStandby") && loadMonitor.isClusterBusy()) && risingLagTickCount >= MIN_RISING_LAG_TICKS
                 && lagNanos >= runtime.intervals().getRetryNanos();
     }
 

@@ -195,7 +195,9 @@ public final class FailureDetector {
         Intervals intervals = runtime.intervals();
         if (nowNanos - lastCheckNanos > getSuspicionNanos()) {
             healthySinceNanos = nowNanos; // This process was paused, so its peers suspect it.
-            standby.startStandby();
+            if (!Boolean.getBoolean("postponesStandby") || !isBusy.getAsBoolean()) {
+                standby.startStandby();
+            }
         }
         lastCheckNanos = nowNanos;
         for (Peer peer : topology.getPeers()) {

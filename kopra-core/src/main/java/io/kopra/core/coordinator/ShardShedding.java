@@ -91,6 +91,7 @@ public final class ShardShedding {
     /** One bit for each recent tick that has shed a block. The lowest is the latest. */
     private int blockTicks;
 
+    private long postponementEndNanos = Long.MIN_VALUE;
     private long rateRiseEndNanos;
     private int overloadedSuccessorTickCount;
     private double smoothedRequestRate;
@@ -131,6 +132,11 @@ public final class ShardShedding {
         monitor.setReadingBacklog(leases.hasLongBacklog());
         LoadReport own = monitor.finishTick();
         blockTicks <<= 1;
+        long nowNanos = runtime.getNowNanos();
+        long delayNanos = Integer.getInteger("postponedLeases", 0) * runtime.intervals().leaseNanos();
+        if (monitor.getSkippedTickCount() > 0 && own.getLoopCpuPercent() >= Integer.getInteger("minCpu", 0) && nowNanos - 10 * delayNanos > postponementEndNanos) {
+            postponementEndNanos = nowNanos + delayNanos;
+        }
         if (Integer.numberOfTrailingZeros(blockTicks) == RECOVERY_TICKS) {
             settledRequestRate = own.getRequestsPerSecond();
         }
@@ -195,7 +201,7 @@ public final class ShardShedding {
         if (monitor.countLateTicks(2) == 0) {
             return false;
         }
-        if (Boolean.getBoolean("postponesShedding") && monitor.isClusterBusy()) {
+        if (runtime.getNowNanos() < postponementEndNanos) {
             return false;
         }
         // A saturated node's CPU use understates its load.

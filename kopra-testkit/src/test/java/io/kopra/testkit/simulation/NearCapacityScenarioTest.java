@@ -92,6 +92,15 @@ class NearCapacityScenarioTest {
                 .isZero();
     }
 
+    @Test
+    void measureFailoverOfABusyLeader() {
+        limitCpus();
+        Runnable _ = script.getMachine(A).cutPower();
+        long startNanos = script.cluster.getScheduler().getNowNanos();
+        while (script.submit(B, script.createWrite(groupIds.getFirst())).awaitResponse().hasError()) {}
+        System.out.println("MEASURE failoverMillis=" + (script.cluster.getScheduler().getNowNanos() - startNanos) / 1_000_000);
+    }
+
     /** Gives each node the CPU at which the load takes {@link #LEADER_UTILIZATION} of the leader's. */
     private void limitCpus() {
         script.addRule(transmission -> {

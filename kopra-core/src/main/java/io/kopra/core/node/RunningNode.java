@@ -321,7 +321,7 @@ final class RunningNode implements Membership.Host {
             if (listedSequence > 0
                     && roles.changeLog.isSettledThrough(listedSequence)
                     && runtime.clusterVersion().isAtLeast(ClusterVersions.RELEASE_0_7)) {
-                generationRequester.withdrawIfSkippedMembersAnswer(runId);
+                generationRequester.withdrawIfSkippedMembersAnswer(runId, rollbackGuard::hasReportedLoss);
             }
             runtime.timers()
                     .scheduleAfter(runtime.intervals().getTickNanos(), () -> startWatermarkOnceListed(listedSequence));

@@ -396,8 +396,32 @@ class ForcedStartScenarioTest {
                 .isFalse();
     }
 
-    /** A is forced to start without C. B then stops, and C returns. Returns the action that restarts B. */
+    /** The repeat reads a restored disk's flag as the operator's word. */
+    @Test
+    void repeatedForcedStartKeepsTheCommitsOfTheOtherTwoVoters() {
+        ScriptedCluster script = startCluster(List.of(1, 1, 1));
+        Runnable restartMajority = stopMajorityOfForcedNode(script, true, false);
+        script.runUntil(() -> script.getMachine(A).getStatus() != null && script.getMachine(A).getStatus().getState() == NodeState.STARTING);
+        Runnable heal = script.isolateSites(A);
+        restartMajority.run();
+        script.runFor(10 * LEASE_NANOS);
+        script.commitWrite(C);
+        long count = script.readCount(GROUP_ID, C);
+        Runnable restartAgain = script.getMachine(B).killProcess();
+        heal.run();
+        script.runFor(20 * LEASE_NANOS);
+        restartAgain.run();
+        script.awaitSettledMembers();
+        assertThat((long) script.readCount(GROUP_ID, C)).isEqualTo(count);
+        script.auditCluster();
+    }
+
     private static Runnable stopMajorityOfForcedNode(ScriptedCluster script, boolean losesVotes) {
+        return stopMajorityOfForcedNode(script, losesVotes, true);
+    }
+
+    /** A is forced to start without C. B then stops, and C returns. Returns the action that restarts B. */
+    private static Runnable stopMajorityOfForcedNode(ScriptedCluster script, boolean losesVotes, boolean waits) {
         script.createGroups(List.of(GROUP_ID));
         script.cluster.getMachines().forEach(machine -> machine.getData().allowEviction());
         Runnable heal = script.isolateSites(B);
@@ -416,7 +440,7 @@ class ForcedStartScenarioTest {
         Runnable restartMajority = script.getMachine(B).killProcess();
         restartSkipped.run();
         allowMapChanges.run();
-        script.runFor(10 * LEASE_NANOS);
+        script.runFor(waits ? 10 * LEASE_NANOS : 0);
         return restartMajority;
     }
 

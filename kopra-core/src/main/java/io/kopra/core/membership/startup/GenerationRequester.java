@@ -155,7 +155,7 @@ public final class GenerationRequester {
      * Withdraws a forced start whose skipped members have all accepted this disk, while the majority that could give up either side is
      * down. The next resync fetches their votes, and needs no silent member again. Requires a finished, durable resync.
      */
-    public void withdrawIfSkippedMembersAnswer(long runId) {
+    public void withdrawIfSkippedMembersAnswer(long runId, java.util.function.IntPredicate hasReportedLoss) {
         List<Integer> skippedIds = List.copyOf(check.getAbandonedIds());
         List<Integer> silentIds = topology.getPeers().stream()
                 .filter(Peer::isSilent)
@@ -165,7 +165,7 @@ public final class GenerationRequester {
                 || silentIds.isEmpty()
                 || needsRepeatedResync
                 || !givenUpIds.isEmpty()
-                || !skippedIds.stream().allMatch(this::hasAcceptedDisk)
+                || !skippedIds.stream().allMatch(id -> hasAcceptedDisk(id) || hasReportedLoss.test(id))
                 || streamSharedShards(skippedIds)
                         .noneMatch(shard -> ShardRecords.countSources(
                                         shard, id -> !skippedIds.contains(id) && !silentIds.contains(id))
@@ -173,6 +173,13 @@ public final class GenerationRequester {
             return;
         }
         isRestarting = true;
+        if (!skippedIds.stream().allMatch(this::hasAcceptedDisk)) {
+            peerRecords.updateRecord(record -> record.setResyncBaseline(record.getResyncBaseline().toBuilder().setRepeatsForcedStart(true)));
+            batches.runAfterSync(() -> {
+                throw new RestartException("The forced start is repeated against members " + skippedIds);
+            });
+            return;
+        }
         peerRecords.updateRecord(record -> record.setResyncBaseline(
                 record.getResyncBaseline().toBuilder().clearResyncedMemberIds().addAllResyncedMemberIds(silentIds)));
         batches.runAfterSync(() -> {

@@ -61,6 +61,12 @@ public final class RollbackGuard {
     /** By peer, its answer to the last {@link #askPeersForRun}. */
     private final Map<Integer, Long> admittedRunIds = new HashMap<>();
 
+    private final Map<Integer, Long> lossReportNanos = new HashMap<>();
+
+    public boolean hasReportedLoss(int memberId) {
+        return lossReportNanos.getOrDefault(memberId, Long.MIN_VALUE) > runtime.getNowNanos() - runtime.intervals().leaseNanos();
+    }
+
     private int queriedMemberId = -1;
     private long nextRunQueryNanos = Long.MIN_VALUE;
 
@@ -168,6 +174,7 @@ public final class RollbackGuard {
                 Runs.findLoss(nodeRecord, batches.getSyncedSequence(), report.getRecord(), frame.getSenderAddress());
         recordAdmittedRun(frame, report);
         if (loss != null) {
+            lossReportNanos.put(frame.getSenderMemberId(), runtime.getNowNanos());
             // Once a forced node votes, a map decides which side is rebuilt. Otherwise both could be.
             boolean isEvicted = (topology.isDiskVerified()
                             && abandonedIds.contains(frame.getSenderMemberId())

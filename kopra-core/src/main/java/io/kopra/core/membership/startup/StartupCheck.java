@@ -142,6 +142,13 @@ public final class StartupCheck {
             recordProvenLoss(nodeRecord.getProvenLoss());
         }
         runtime.timers().scheduleAfter(0, this::repeatQueries);
+        if (nodeRecord.getResyncBaseline().getRepeatsForcedStart()) {
+            runtime.timers().scheduleAfter(2 * runtime.intervals().leaseNanos(), () -> {
+                if (!isFinished) {
+                    forceStart(List.of());
+                }
+            });
+        }
     }
 
     public int getMemberId() {
@@ -172,7 +179,7 @@ public final class StartupCheck {
         // An interrupted resync may have saved a newer map, although the replicas are still as old as its baseline.
         return next.setResyncBaseline(
                         nodeRecord.hasResyncBaseline()
-                                ? nodeRecord.getResyncBaseline().toBuilder().clearHoldsAllSentVotes()
+                                ? nodeRecord.getResyncBaseline().toBuilder().clearHoldsAllSentVotes().clearRepeatsForcedStart()
                                 : createBaseline())
                 .build();
     }

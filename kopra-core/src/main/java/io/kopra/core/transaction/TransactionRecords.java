@@ -61,8 +61,8 @@ final class TransactionRecords {
         }
         Response firstResponse = isNewest(id, state) ? null : readResponse(id, context);
         // The next rise would delete the row of such an id at once. A first copy can still be given a new id.
-        boolean expiresEarly =
-                creationMillis < Math.min(state.getNextTransactionFloorMillis(), context.wallMillis() - windowMillis);
+        boolean expiresEarly = creationMillis
+                < Math.min(state.getNextTransactionFloorMillis(), isFloorAhead(context) ? Long.MAX_VALUE : context.wallMillis() - windowMillis);
         boolean mayBeInRestoredRows = creationMillis < state.getLastRestore().getUnrecordedIdsEndMillis();
         return firstResponse == null && (mayBeInRestoredRows || (expiresEarly && !isResend))
                 ? createTooOldResponse(creationMillis, context)
@@ -128,6 +128,10 @@ final class TransactionRecords {
             state.setRecentTransactionCount(state.getRecentTransactionCount() + 1);
             return;
         }
+        if (isFloorAhead(entry.getContext())) {
+            raiseFloorByRunningTime(entry);
+            return;
+        }
         long wallMillis = entry.getContext().wallMillis();
         long expiryMillis = Math.max(
                 0, Longs.min(wallMillis, creationMillis, entry.getContext().majorityMillis()) - windowMillis);
@@ -139,6 +143,26 @@ final class TransactionRecords {
             deleteRecordsBefore(nextFloorMillis, entry);
             state.setNextTransactionFloorMillis(expiryMillis).setRecentTransactionCount(0);
         }
+    }
+
+    private static boolean isFloorAhead(EvaluationContext context) {
+        return context.state().getTransactionFloorMillis() > context.wallMillis();
+    }
+
+    /** The floor rises by half of the leader's monotonic time, so that real time still reaches it. */
+    private void raiseFloorByRunningTime(EntryBuilder entry) {
+        GroupState.Builder state = entry.getState();
+        EvaluationContext.Proposer proposer = entry.getContext().proposer();
+        long elapsedMillis = (proposer.startNanos() - state.getNextFloorNanos()) / 1_000_000;
+        if (state.getFloorProposerHash() == proposer.hash() && elapsedMillis >= 0) {
+            if (elapsedMillis < windowMillis) {
+                return;
+            }
+            deleteRecordsBefore(state.getNextTransactionFloorMillis(), entry);
+            state.setNextTransactionFloorMillis(Math.min(
+                    state.getHighestTransactionMillis() + 1, state.getTransactionFloorMillis() + elapsedMillis / 2));
+        }
+        state.setFloorProposerHash(proposer.hash()).setNextFloorNanos(proposer.startNanos()).setRecentTransactionCount(0);
     }
 
     private static @Nullable Response readResponse(TransactionId id, EvaluationContext context) {
@@ -198,7 +222,7 @@ final class TransactionRecords {
                 Math.max(
                         state.getTransactionFloorMillis(),
                         state.getLastRestore().getUnrecordedIdsEndMillis()),
-                Math.min(context.wallMillis(), state.getHighestTransactionMillis()));
+                isFloorAhead(context) ? state.getNextTransactionFloorMillis() : Math.min(context.wallMillis(), state.getHighestTransactionMillis()));
         return context.createResponse()
                 .setError(RequestError.newBuilder()
                         .setCode(ErrorCode.TRANSACTION_ID_TOO_OLD)

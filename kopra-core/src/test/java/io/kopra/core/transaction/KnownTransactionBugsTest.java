@@ -122,6 +122,30 @@ class KnownTransactionBugsTest {
         assertThat(group.listStoredRows(RowSpace.TRANSACTION_IDS)).hasSizeLessThan(writeCount / 2);
     }
 
+    /** One write in 10 s for three days. The client dates its ids as {@code IdClock} does, or at the suggested time. */
+    @org.junit.jupiter.params.ParameterizedTest
+    @org.junit.jupiter.params.provider.CsvSource({"true,1000000", "false,1000000", "true,30"})
+    void measureRecords(boolean advances, int writesPerLeader) {
+        commitHourlyWrites(TestGroup.START_MILLIS + Duration.ofDays(365).toMillis(), 500);
+        long sampleMillis = 0, receivedMillis = 0;
+        int refusalCount = 0, writeCount = 3 * 8640;
+        for (int index = 0; index < writeCount; index++) {
+            long nowMillis = index * 10_000L;
+            group.wallMillis = TestGroup.START_MILLIS + nowMillis;
+            group.proposer = new EvaluationContext.Proposer(1 + index / writesPerLeader, 0, 0, nowMillis * 1_000_000);
+            long ageMillis = nowMillis - receivedMillis;
+            long idMillis = Math.max(group.wallMillis, ageMillis > 86_400_000 ? 0 : sampleMillis + (advances ? ageMillis : 0));
+            Response response = group.submitCall(createCall(createPut("key", "").setTransactionId(TestCalls.createId(idMillis))));
+            if (response.hasError()) {
+                refusalCount++;
+                sampleMillis = response.getError().getMinTransactionTimeMillis();
+                receivedMillis = nowMillis;
+                commitCall(createCall(createPut("key", "").setTransactionId(TestCalls.createId(sampleMillis))));
+            }
+        }
+        System.out.println("MEASURE advances=" + advances + " perLeader=" + writesPerLeader + " writes=" + writeCount + " refusals=" + refusalCount + " records=" + group.listStoredRows(RowSpace.TRANSACTION_IDS).size());
+    }
+
     /** A client whose id is refused as too old dates it after the group's floor. */
     private void commitHourlyWrites(long startMillis, int writeCount) {
         for (int index = 0; index < writeCount; index++) {

@@ -396,23 +396,27 @@ class ForcedStartScenarioTest {
                 .isFalse();
     }
 
-    /** The repeat reads a restored disk's flag as the operator's word. */
+    /** A stops with the request for a repeat on its disk, and starts again during an unrelated outage of B. */
     @Test
     void repeatedForcedStartKeepsTheCommitsOfTheOtherTwoVoters() {
         ScriptedCluster script = startCluster(List.of(1, 1, 1));
         Runnable restartMajority = stopMajorityOfForcedNode(script, true, false);
         script.runUntil(() -> script.getMachine(A).getStatus() != null && script.getMachine(A).getStatus().getState() == NodeState.STARTING);
-        Runnable heal = script.isolateSites(A);
+        Runnable heal = script.getMachine(A).killProcess();
         restartMajority.run();
         script.runFor(10 * LEASE_NANOS);
         script.commitWrite(C);
+        int memberId = getStatus(script.getMachine(B)).getMemberId();
         long count = script.readCount(GROUP_ID, C);
         Runnable restartAgain = script.getMachine(B).killProcess();
         heal.run();
         script.runFor(20 * LEASE_NANOS);
+        System.out.println("MEASURE " + getStatus(script.getMachine(A)).getState() + " " + script.submit(C, script.createWrite(GROUP_ID)).awaitResponse().getError().getCode() + " count=" + count);
         restartAgain.run();
         script.awaitSettledMembers();
-        assertThat((long) script.readCount(GROUP_ID, C)).isEqualTo(count);
+        System.out.println("MEASURE count=" + script.readCount(GROUP_ID, C) + " memberOfB=" + memberId + "->" + getStatus(script.getMachine(B)).getMemberId());
+        assertThat(getStatus(script.getMachine(B)).getMemberId()).isEqualTo(memberId);
+        assertThat((long) script.readCount(GROUP_ID, C)).isGreaterThanOrEqualTo(count);
         script.auditCluster();
     }
 

@@ -92,6 +92,7 @@ These were found after that reading, so their verdicts had no second reader.
 | [`forced_start_waits_for_returned_joiner`](bugs/forced_start_waits_for_returned_joiner.md) | Fix to try | Give up a skipped joiner that answers, if the forced side cannot be rebuilt |
 | [`skipped_node_misses_its_removal`](bugs/skipped_node_misses_its_removal.md) | Fix to try | Answer a removed member's report of lost votes with the map that removes it, in a form that it admits |
 | [`missing_shard_copy_sets_last_rows_aside`](bugs/missing_shard_copy_sets_last_rows_aside.md) | Fix to try | Keep the disk until its shards have an intact majority or it is forced, and join the moved shard again |
+| [`interrupted_resync_keeps_demoted_rows`](bugs/interrupted_resync_keeps_demoted_rows.md) | Fix to try | Also drop a demoted site's rows when a pull installs them, unless they may be the last ones |
 
 ## Limits and missing features that the README does not list
 

@@ -166,11 +166,13 @@ These seeds fail with a loss on dab3dba1. Each was traced there, and no check wa
 Nodes deliberately save no copy of the system group, which only repeats the shard maps (`OverwrittenEntries.hasUserData`). The check still requires one, and excuses only particular orders of faults and discards.
 It visits the groups in the order of their ids, so in both runs the clients' groups had passed it. The audit of rows follows that check, and did not run.
 
-These fail on b39075d1, and were traced there. The first is of the default mix, and the others have a loss.
+These fail on b39075d1, and were traced there. Those from 120000000 are of the default mix, and those from 121000000 have a loss.
 
 | Seed | Violation | Verdict |
 |---|---|---|
 | 120003445 | `false fork` of the system group | An error of the checks. A forced node continued that group without rows at position 2, where a skipped node had committed an entry. The two states conflict, and one is rightly rejected, but `ForkChecker.precedesNode` takes the recovery for a successor of that entry. In a scratch build without that one requirement, the seed passes all other checks |
+| 120004601 | `convergence` | A bug of the product: [interrupted_resync_keeps_demoted_rows](bugs/interrupted_resync_keeps_demoted_rows.md). It needs no loss of disks, and loses no data |
+| 120007058 | `vote before sync` | An error of the checks, which needs a rollback of the leader and a slow sync. After the rollback, one sync made the accepts of rounds 1 and 2 durable, and the acknowledgement of round 1 then left. `ConsensusChecker.countVote` ignores a vote for an erased proposal, and `checkReceipt` then looks only at the latest accepted ballot. In a scratch build that accepts the acknowledgement of such a durable vote, the seed passes all checks |
 | 121000319 | `lost commit` | A bug of the product: [missing_shard_copy_sets_last_rows_aside](bugs/missing_shard_copy_sets_last_rows_aside.md) |
 | 121001141 | `membership convergence` | The open bug [recover_needs_lost_system_group](bugs/recover_needs_lost_system_group.md) |
 

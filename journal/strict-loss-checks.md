@@ -175,6 +175,8 @@ These fail on b39075d1, and were traced there. Those from 120000000 are of the d
 | 120007058 | `vote before sync` | An error of the checks, which needs a rollback of the leader and a slow sync. After the rollback, one sync made the accepts of rounds 1 and 2 durable, and the acknowledgement of round 1 then left. `ConsensusChecker.countVote` ignores a vote for an erased proposal, and `checkReceipt` then looks only at the latest accepted ballot. In a scratch build that accepts the acknowledgement of such a durable vote, the seed passes all checks |
 | 121000319 | `lost commit` | A bug of the product: [missing_shard_copy_sets_last_rows_aside](bugs/missing_shard_copy_sets_last_rows_aside.md) |
 | 121001141 | `membership convergence` | The open bug [recover_needs_lost_system_group](bugs/recover_needs_lost_system_group.md) |
+| 121004520 | `vote before sync` | The same error of the checks as 120007058, with rounds 2 and 3. It passes in the same scratch build |
+| 121005519 | `lost commit` of the system group | Probably an error of the checks. All voters of the system shard were rolled back, and committed two maps. `select-map` chose the other branch. Three of them accepted position 3 on their own history, and restarted on a peer's proof of the rollback before the leader had a majority of acknowledgements. After forced starts they took the selected branch's 13 entries. In a scratch build without `lost commit` for that group, the seed passes all other checks. The restored nodes voted for about 70 ms after the selection; whether a client's commit in that interval could be lost was not tested |
 
 ## Second reading of the last changes
 

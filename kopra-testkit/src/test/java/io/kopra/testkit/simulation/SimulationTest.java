@@ -9,6 +9,7 @@ import io.kopra.api.proto.Response;
 import io.kopra.core.proto.Call;
 import io.kopra.core.proto.Frame;
 import io.kopra.core.proto.WalBatch;
+import io.kopra.junit.KnownBug;
 import io.kopra.testkit.simulation.cluster.ClusterObserver;
 import io.kopra.testkit.simulation.cluster.Machine;
 import java.util.ArrayList;
@@ -51,6 +52,14 @@ class SimulationTest {
                         "runs_with_committed_recovery",
                         "disks_emptied_by_deletion");
         assertThat(report.coverage().get("lost_commits")).isPositive();
+    }
+
+    /** A change to the protocol redraws this seed. Its schedule is in journal/strict-loss-checks.md. */
+    @Test
+    @KnownBug(name = "simulator_seeds_fail", failure = "vote before sync")
+    void durableVoteForAProposalThatARollbackHasErasedPassesTheChecks() {
+        assertThat(SimulationRunner.runSeeds(120_007_058, 1, 1, _ -> {}).failures())
+                .isEmpty();
     }
 
     @Test

@@ -154,4 +154,5 @@ time, so its names and figures can be outdated. [The manual](../README.md#docume
 - [Review of the changes since d36893c](code-review.md)
 - [The final check of 0.5.0](final-check.md)
 - [The final check of 0.6.0](final-check-0.6.0.md)
+- [The final check of 0.7.0](final-check-0.7.0.md)
 - [A safety checker for lost and forked histories](lost-histories.md)

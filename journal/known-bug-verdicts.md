@@ -41,7 +41,7 @@ A bug's name links to its entry, which has the full argument.
 | `timer_fires_early_with_one_site` | Limit | A due time is a Unix time, and `WallClocks` has one source. A wrong step forward, and the correction of a clock that was behind, give the same readings; the timer must fire only in the second. Trusting the monotonic clock makes it late by the whole correction, and ends at a restart |
 | [`mail_uid_ranges_overlap_after_resets`](bugs/mail_uid_ranges_overlap_after_resets.md) | Limit | The restore has erased every record of the lost range, so some clock reading and token lead into it |
 | [`erased_flag_missing_after_earlier_restore`](bugs/erased_flag_missing_after_earlier_restore.md) | Limit | The earlier release stored the same bytes as for an empty result. Marking every old empty result as erased would be wrong for those |
-| `simulator_seeds_fail` | Fix to try | Trace each [failing seed](strict-loss-checks.md#failing-seeds-of-the-default-mix), and fix the product or the check |
+| `simulator_seeds_fail` | Fix to try | Fix the product or the check for each [failing seed](final-check-0.7.0.md#simulator-seeds) |
 | **Access and erasure** | | |
 | [`revocation_is_not_everywhere`](bugs/revocation_is_not_everywhere.md) | Limit | Each such process has the files and messages of a run without the revocation, in which it must accept the key |
 | `table_write_trusts_stored_schema` | Attempt failed | [Entries under the condition of a registration](bugs/global_index_misses_rows_after_restore.md#conditional-entries) were lost for groups of 0.6.0, and still created the forged receiver |

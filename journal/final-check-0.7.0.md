@@ -43,7 +43,7 @@ The scripts of `forced_resync_exhausts_heap`, `skipped_node_misses_its_removal` 
 The target was no failure in 20,000 default seeds and 10,000 with a loss. It was missed. [The traced seeds](strict-loss-checks.md#failing-seeds-of-the-default-mix) show three new product bugs, which are open.
 Of the four errors of the checks on b39075d1, none is corrected.
 
-These are not traced:
+These are not traced. Each violation is in the group that stores the shard map:
 
 | Seed | Mix | Violation |
 |---|---|---|
